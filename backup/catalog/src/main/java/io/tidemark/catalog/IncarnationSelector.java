@@ -43,6 +43,24 @@ public record IncarnationSelector(
    * checkpoint: that cluster may have gone on, and has a different state at the same time.
    */
   public BackupLayout selectForPeriod(OptionalLong fromTs, OptionalLong toTs) {
+    return selectForPeriod(fromTs, toTs, _ -> false);
+  }
+
+  /**
+   * Selects the only incarnation that has a time from {@code fromTs} on, or can still publish one.
+   */
+  public BackupLayout selectForFollowing(OptionalLong fromTs) {
+    return selectForPeriod(
+        fromTs,
+        OptionalLong.empty(),
+        summary ->
+            summary.checkpointTs() != null
+                && (summary.state() == CheckpointState.RUNNING
+                    || summary.state() == CheckpointState.PAUSED));
+  }
+
+  private BackupLayout selectForPeriod(
+      OptionalLong fromTs, OptionalLong toTs, Predicate<BackupSummary> isOtherCandidate) {
     Range<Long> period =
         Range.encloseAll(List.of(fromTs.orElse(Long.MIN_VALUE), toTs.orElse(Long.MAX_VALUE)));
     return selectCandidate(
@@ -55,6 +73,7 @@ public record IncarnationSelector(
                       .collect(Collectors.toSet());
               return summary ->
                   summary.canRestoreAny(period)
+                      || isOtherCandidate.test(summary)
                       || (!clusterIds.isEmpty()
                           && !clusterIds.contains(summary.clusterId())
                           && summary.hasStartedBy(period));

@@ -119,8 +119,8 @@ public final class LogProof {
     this.initialState = state;
     this.storedOffsets = storedOffsets;
     this.chains = new ReportChains(state);
-    this.publishedStreams = publishedStreams;
-    this.blockedReports = new BlockedReports(publishedStreams, storedOffsets);
+    this.publishedStreams = new TreeMap<>(publishedStreams);
+    this.blockedReports = new BlockedReports(this.publishedStreams, storedOffsets);
     var advancer = new Advancer(incarnation, ranges, getBaselineTs.applyAsLong(Scope.RANGES));
     this.advancers =
         taskRanges.equals(ranges)
@@ -151,6 +151,32 @@ public final class LogProof {
         publishedStreams,
         initialState,
         storedOffsets);
+  }
+
+  /**
+   * Continues the proof under a later checkpoint. Returns false if that invalidates what has been
+   * added: it lists earlier offsets of a stream than the added segments hold, or its lineages have
+   * lost entries that one of them has. The proof must then be discarded.
+   */
+  public boolean adoptPublication(
+      Map<GroupId, OffsetRange> streams, Map<GroupId, Lineage> lineages) {
+    publishedStreams.putAll(streams);
+    lineages.forEach(this::recordLineage);
+    return findFork().isEmpty()
+        && reportedOffsets.entrySet().stream()
+            .allMatch(
+                reported ->
+                    storedOffsets
+                        .findHole(
+                            reported.getKey(),
+                            extendToPublishedStart(reported.getKey(), reported.getValue()))
+                        .isEmpty());
+  }
+
+  private OffsetRange extendToPublishedStart(GroupId group, OffsetRange offsets) {
+    return new OffsetRange(
+        Math.min(offsets.first(), publishedStreams.getOrDefault(group, offsets).first()),
+        offsets.last());
   }
 
   /** Tells the advancers how far a stream is flushed, which later predecessors may depend on. */

@@ -194,15 +194,23 @@ public final class BackupReader {
       long afterTs, long untilTs, KeyRanges ranges, Consumer<Change> consumer) {
     checkInterval(backup, afterTs, untilTs);
     new VersionHistory(backup, resources).checkInterval(afterTs, untilTs);
-    try (ExternalSorter sorter =
-        backup.readWithCurrentWindow(current -> sortChanges(current, afterTs, untilTs, ranges))) {
-      for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
-        Change change = CommitOrder.removePrefix(cursor.decodeChange());
-        if (!VersionRecords.isVersionRecord(change)) {
-          consumer.accept(change);
-        }
-      }
+    try (ExternalSorter sorter = sortChanges(afterTs, untilTs, ranges)) {
+      CommitOrder.forEachWrite(sorter, consumer);
     }
+  }
+
+  /** Returns the proven writes of a period in {@link CommitOrder}, with any version records. */
+  ExternalSorter sortChanges(long afterTs, long untilTs, KeyRanges ranges) {
+    return backup.readWithCurrentWindow(current -> sortChanges(current, afterTs, untilTs, ranges));
+  }
+
+  /** Returns the records of {@code blocks} in {@link CommitOrder}. */
+  ExternalSorter sortBlocksByCommitTs(List<byte[]> blocks) {
+    return fillSorter(
+        VersionPolicy.ALL,
+        sorter ->
+            blocks.forEach(
+                block -> sorter.addSequence(List.of(CommitOrder.prefixKeys(List.of(block))))));
   }
 
   /**

@@ -4,12 +4,15 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.Records;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.RecordCursor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Prefixes keys with their commit timestamps, so that sorting by key sorts by time. */
@@ -50,6 +53,16 @@ final class CommitOrder {
         batch.clear();
       }
       write = next;
+    }
+  }
+
+  /** Passes each record of {@code sorter} but the version records, without its prefix. */
+  static void forEachWrite(ExternalSorter sorter, Consumer<Change> consumer) {
+    for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
+      Change change = removePrefix(cursor.decodeChange());
+      if (!VersionRecords.isVersionRecord(change)) {
+        consumer.accept(change);
+      }
     }
   }
 

@@ -137,9 +137,13 @@ public final class VersionHistory {
                 Timestamps.format(summary.lastRepeat.commitTs())));
   }
 
+  static boolean hasVersionRecords(Backup backup) {
+    return backup.checkpoint().streams().values().stream()
+        .anyMatch(offsets -> offsets.first() >= MIN_SIDECAR_OFFSET);
+  }
+
   private void runCheck(Function<Backup, Optional<String>> findProblem) {
-    if (backup.checkpoint().streams().values().stream()
-        .noneMatch(offsets -> offsets.first() >= MIN_SIDECAR_OFFSET)) {
+    if (!hasVersionRecords(backup)) {
       return;
     }
     Optional<String> problem;

@@ -137,7 +137,7 @@ public final class BackupScan {
   @CanIgnoreReturnValue
   private Supplier<ReplayState> scanSegments(
       RecordFilter filter, Strictness strictness, Predicate<SegmentScan> isSufficient) {
-    ReplayState state = readReplayState(filter);
+    ReplayState state = readReplayState(backup, filter);
     var scan = new SegmentScan(backup, filter, state, strictness, observer);
     scan.scanNewSegments(pipeline);
     if (!state.getLastSegment().isEmpty() && !isSufficient.test(scan)) {
@@ -147,7 +147,7 @@ public final class BackupScan {
     return scan.finishScan(pipeline);
   }
 
-  private ReplayState readReplayState(RecordFilter filter) {
+  static ReplayState readReplayState(Backup backup, RecordFilter filter) {
     List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
     try {
       return logs.isEmpty()

@@ -175,13 +175,16 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     } else {
       SegmentFooter segment = reader.getFooter().getSegment();
       if ((segment.hasDecisions() || segment.hasLocks()) && !filter.ranges().isEmpty()) {
-        result.setJoinInput(LockJoin.readInput(reader, filter.ranges(), filter.untilTs()));
+        result.setJoinInput(
+            filter.isTail()
+                ? PendingWrites.readJoinInput(reader, filter)
+                : LockJoin.readInput(reader, filter.ranges(), filter.untilTs()));
       }
       deliverFile(reader, filter, result);
     }
     return result
         .setMaxCommitTs(records.getMaxCommitTs())
-        .setFooter(FooterSimplifier.simplifyFooter(reader.getFooter(), filter.untilTs()))
+        .setFooter(FooterSimplifier.simplifyFooter(reader.getFooter(), filter.getFirstTargetTs()))
         .build();
   }
 
@@ -259,7 +262,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
           continue;
         }
         countRecords(block, result);
-        if (result.hasJoinInput()) {
+        if (result.hasJoinInput() && !filter.isTail()) {
           LockJoin.addVersionHashes(block, filter.untilTs(), result.getJoinInputBuilder());
         }
         sequence.add(block);

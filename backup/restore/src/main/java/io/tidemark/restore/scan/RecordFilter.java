@@ -14,6 +14,22 @@ record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
   /** A scan with this filter returns exact footers, because no report precedes its end. */
   static final RecordFilter NO_RECORDS = new RecordFilter(KeyRanges.of(), 0, 0);
 
+  /**
+   * Returns a filter without an end, whose scan also returns every lock and decision that follows.
+   */
+  static RecordFilter ofTail(KeyRanges ranges, long afterTs) {
+    return new RecordFilter(ranges, afterTs, Long.MAX_VALUE);
+  }
+
+  boolean isTail() {
+    return untilTs == Long.MAX_VALUE;
+  }
+
+  /** Returns the earliest time that the scan's footers may have to prove exactly. */
+  long getFirstTargetTs() {
+    return isTail() ? afterTs : untilTs;
+  }
+
   static RecordFilter fromRequest(ScanRequest request) {
     return new RecordFilter(
         KeyRanges.fromMessages(request.getRangesList()),

@@ -80,7 +80,7 @@ final class SegmentScan {
   }
 
   private void scanSegments(ScanPipeline pipeline, String startAfter) {
-    pipeline.scanFiles(listSegments(startAfter), filter, this::isComplete, this::addObject);
+    pipeline.scanFiles(prefetchListing(startAfter), filter, this::isComplete, this::addObject);
     if (coveredState == null) {
       coveredState = proof.captureState(lastCoveredSegment);
     }
@@ -94,7 +94,7 @@ final class SegmentScan {
     long previousTs = getProvenTs();
     proof = proof.startNextPass();
     pipeline.scanFooters(
-        listSegments(startAfter),
+        prefetchListing(startAfter),
         this::isProven,
         object -> {
           for (ScannedFile segment : ScanTotals.listBlockFiles(object)) {
@@ -109,23 +109,26 @@ final class SegmentScan {
     return getProvenTs() > previousTs;
   }
 
-  private Iterator<ScanInput> listSegments(String startAfter) {
-    Iterator<ScanInput> segments =
-        backup
-            .store()
-            .listObjects(backup.layout().getLogDirectory(), startAfter)
-            .filter(object -> BackupLayout.isSegmentName(object.name()))
-            .map(
-                object ->
-                    ScanInput.newBuilder()
-                        .setName(object.name())
-                        .setSizeBytes(object.sizeBytes())
-                        .build())
-            .iterator();
-    // The proof is the only serial stage, so its thread should not wait for the listing.
+  static Iterator<ScanInput> listSegments(Backup backup, String startAfter) {
+    return backup
+        .store()
+        .listObjects(backup.layout().getLogDirectory(), startAfter)
+        .filter(object -> BackupLayout.isSegmentName(object.name()))
+        .map(
+            object ->
+                ScanInput.newBuilder()
+                    .setName(object.name())
+                    .setSizeBytes(object.sizeBytes())
+                    .build())
+        .iterator();
+  }
+
+  /** The proof is the only serial stage, so its thread should not wait for the listing. */
+  private Iterator<ScanInput> prefetchListing(String startAfter) {
     return Iterators.concat(
         Iterators.transform(
-            new ReadAheadIterator<>(Iterators.partition(segments, LISTING_PAGE_SIZE)),
+            new ReadAheadIterator<>(
+                Iterators.partition(listSegments(backup, startAfter), LISTING_PAGE_SIZE)),
             List::iterator));
   }
 
@@ -142,7 +145,7 @@ final class SegmentScan {
       coveredState = proof.captureState(lastCoveredSegment);
     }
     for (ScannedFile segment : segments) {
-      checkRecordTimes(segment);
+      checkRecordTimes(proof, filter, segment);
       SegmentFooter footer = segment.getFooter().getSegment();
       hasMetLocks |= footer.hasLocks();
       join.addSegment(object.getName(), footer, segment.getJoinInput());
@@ -158,7 +161,7 @@ final class SegmentScan {
    * A read to an earlier time stops before this segment, and would lack its record. Where the
    * source logs decisions, any other record may be the late one of a stored lock.
    */
-  private void checkRecordTimes(ScannedFile segment) {
+  static void checkRecordTimes(LogProof proof, RecordFilter filter, ScannedFile segment) {
     SegmentFooter footer = segment.getFooter().getSegment();
     long minCommitTs =
         footer.hasDecisions() ? footer.getDecisions().getMinCommitTs() : segment.getMinSelectedTs();

@@ -12,6 +12,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.restore.TestBackup;
 import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.read.TestFollower;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.verify.BackupVerifier;
 import io.tidemark.restore.verify.VerificationRequest;
@@ -65,6 +66,28 @@ class LateSegmentTest {
     }
     new BackupVerifier(VerificationRequest.FULL, createResources())
         .verifyBackup(backup.openBackup());
+  }
+
+  /** The segment of the lost entry also proves the time that is published after the loss. */
+  @Test
+  void followerDiscardsALostEntryThatItHasReadAhead() {
+    long firstTs = flushAndPublish();
+    long secondTs = low.commitWrite("b", "lost");
+    low.flushSegment();
+    high.flushSegment();
+    try (var follower = new TestFollower(backup)) {
+      assertThat(follower.readWrites()).isNotEmpty().allMatch(write -> write.commitTs() <= firstTs);
+
+      backup.getHistory().removeLast();
+      low.rollBackChangelog(1);
+      low.flushSegment();
+      backup.publishCheckpoint(secondTs, Map.of(new GroupId(1), low.getLineage()));
+      assertThat(follower.readWrites()).isEqualTo(backup.getHistory());
+
+      low.commitWrite("c", "at the same offset");
+      var _ = flushAndPublish();
+      assertThat(follower.readWrites()).isEqualTo(backup.getHistory());
+    }
   }
 
   @Test

@@ -98,6 +98,22 @@ class VersionHistoryTest {
   }
 
   @Test
+  void followerStopsBeforeARepeat() {
+    uploadSegment(0, 20, Map.of(10, 1, 20, 2));
+    var _ = publishCheckpoint(20);
+    try (var follower = new TestFollower(backup)) {
+      assertThat(follower.readWrites()).hasSize(2);
+      uploadSegment(20, 30, Map.of(30, 3));
+      var _ = publishCheckpoint(30);
+      assertThat(follower.readWrites()).hasSize(3);
+
+      uploadSegment(30, 70, Map.of(40, 3, 70, 4));
+      var _ = publishCheckpoint(70);
+      assertThatThrownBy(follower::readWrites).hasMessageContaining("stored twice");
+    }
+  }
+
+  @Test
   void listsNoChangesOfAnIntervalWithARepeat() {
     uploadSegment(0, 20, Map.of(10, 1, 20, 2));
     uploadSegment(0, 70, Map.of(40, 1, 50, 2, 70, 3));
