@@ -157,6 +157,14 @@ class SubscriptionSetTest {
   }
 
   private static AgentUpdate encodeUpdate(FlushReport report, @Nullable FlushReport parent) {
-    return AgentUpdate.newBuilder().setReport(ReportCodec.encodeReport(report, parent)).build();
+    var update = AgentUpdate.newBuilder().setReport(ReportCodec.encodeReport(report, parent));
+    update
+        .getSegmentsBuilder()
+        .setNode(report.node())
+        .setRunId(report.runId())
+        .setFirstSequence(report.sequence())
+        .addAddedSegmentsBuilder()
+        .setSequence(report.sequence());
+    return update.build();
   }
 }
