@@ -13,7 +13,7 @@ public final class EtcdAdapter implements SidecarAdapter {
 
   @Override
   public ChangeSource openSource(String url) {
-    return new EtcdSource(new EtcdClient(EtcdUrl.parse(url)));
+    return new EtcdSource(EtcdClient.createWithoutProxy(EtcdUrl.parse(url)));
   }
 
   @Override

@@ -20,12 +20,9 @@ import io.tidemark.api.source.Row;
 import io.tidemark.etcd.EtcdErrors.DeadlineException;
 import io.tidemark.etcd.proto.KVGrpc;
 import io.tidemark.etcd.proto.KeyValue;
-import io.tidemark.etcd.proto.MaintenanceGrpc;
 import io.tidemark.etcd.proto.RangeRequest;
 import io.tidemark.etcd.proto.RangeResponse;
 import io.tidemark.etcd.proto.ResponseHeader;
-import io.tidemark.etcd.proto.StatusRequest;
-import io.tidemark.etcd.proto.StatusResponse;
 import io.tidemark.etcd.proto.WatchGrpc;
 import io.tidemark.etcd.proto.WatchRequest;
 import io.tidemark.etcd.proto.WatchResponse;
@@ -133,16 +130,8 @@ final class EtcdClient implements AutoCloseable {
 
   /** Returns a client of only the member that answered last. The caller must not close it. */
   EtcdClient pinMember() {
-    return pinMember(members.get(memberIndex.get()));
-  }
-
-  /** Returns a client of each member. The caller must not close them. */
-  List<EtcdClient> pinEachMember() {
-    return members.stream().map(this::pinMember).toList();
-  }
-
-  private EtcdClient pinMember(MemberChannel member) {
-    return new EtcdClient(List.of(member), new AtomicInteger(), shared, clusterId);
+    return new EtcdClient(
+        List.of(members.get(memberIndex.get())), new AtomicInteger(), shared, clusterId);
   }
 
   /** Moves on from the member of {@code pinned}. Returns false if there is no other. */
@@ -221,27 +210,21 @@ final class EtcdClient implements AutoCloseable {
     return shared.watchTimeout();
   }
 
-  StatusResponse readStatus() {
-    return callMember(
-        SHORT_TIMEOUT,
-        stub ->
-            MaintenanceGrpc.newBlockingStub(stub.getChannel())
-                .withDeadlineAfter(SHORT_TIMEOUT)
-                .status(StatusRequest.getDefaultInstance()));
-  }
-
-  boolean isAnswering() {
-    try {
-      var _ = readStatus();
-      return true;
-    } catch (UnavailableException _) {
-      return false;
-    }
-  }
-
   /** Returns the number of the latest connection to the member that answered last. */
   long getConnectionNumber() {
     return members.get(memberIndex.get()).getConnectionNumber();
+  }
+
+  /**
+   * Throws {@link UnavailableException} unless every response since {@link #getConnectionNumber}
+   * returned {@code connectionNumber} has come from one process, and so from one history.
+   */
+  void checkConnection(long connectionNumber) {
+    if (getConnectionNumber() != connectionNumber) {
+      throw new UnavailableException(
+          "the connection to etcd changed during a read from %s"
+              .formatted(members.get(memberIndex.get()).getEndpoint()));
+    }
   }
 
   List<Row> scanRows(long revision, KeyRange range, int maxBytes) {

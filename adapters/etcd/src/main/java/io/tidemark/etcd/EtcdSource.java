@@ -1,36 +1,33 @@
 package io.tidemark.etcd;
 
 import com.google.common.base.Ticker;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.Row;
 import io.tidemark.api.source.SourceWatermark;
-import io.tidemark.etcd.proto.Position;
-import io.tidemark.etcd.proto.ResponseHeader;
-import io.tidemark.etcd.proto.StatusResponse;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
- * Reads etcd as one partition whose versions are its revisions. It never writes.
+ * Reads etcd as one partition whose versions are its revisions.
  *
- * <p>A cluster that is restored from a snapshot keeps its ID and reuses revisions, so a position
- * has two signs of its history. One is a fingerprint of the revision. The other is the Raft index
- * minus the revision. That offset never falls within a history, because a Raft entry creates at
- * most one revision, but a restored cluster counts its Raft index from zero again. If neither shows
- * the restore, the sidecar finds it by a scan in the next {@link ConnectionEpoch}.
+ * <p>A cluster that is restored from a snapshot keeps its ID and reuses revisions, so each
+ * watermark is a {@link Marker}, the only write of this class. Commits and rows count only if the
+ * connection that delivered them has also shown the marker at or after their revision.
  */
 final class EtcdSource implements ChangeSource {
   private final EtcdClient client;
-  private final Fingerprints fingerprints;
   private final LargeRevisions largeRevisions;
-  private final ConnectionEpoch connectionEpoch;
   private final GrowingTimeout pacePeriod = new GrowingTimeout(EtcdClient.LONG_TIMEOUT);
+
+  /** Of the cluster that was asked for last. It serves the calls that name no history. */
+  private volatile EtcdClient currentClient;
 
   EtcdSource(EtcdClient client) {
     this(client, Runtime.getRuntime().maxMemory() / 5 * 3);
@@ -40,100 +37,121 @@ final class EtcdSource implements ChangeSource {
   EtcdSource(EtcdClient client, long maxRevisionBytes) {
     largeRevisions = new LargeRevisions(maxRevisionBytes);
     this.client = client;
-    fingerprints = new Fingerprints(client);
-    connectionEpoch = new ConnectionEpoch(client);
+    currentClient = client;
   }
 
   @Override
   public SourceWatermark readWatermark() {
-    StatusResponse before = client.readStatus();
-    ResponseHeader header = client.readHeader(EtcdClient.CURRENT_REVISION);
-    StatusResponse after = client.readStatus();
-    var position =
-        Position.newBuilder().setMinRaftOffset(before.getRaftAppliedIndex() - header.getRevision());
-    // Another member may not know yet of the entries that the read has seen.
-    if (after.getHeader().getMemberId() == header.getMemberId()) {
-      position.setMaxRaftOffset(
-          Math.max(after.getRaftIndex(), after.getRaftAppliedIndex()) - header.getRevision());
-    }
-    return new SourceWatermark(
-        formatClusterId(header), header.getRevision(), List.of(position.build().toByteString()));
+    EtcdClient cluster = client.expectCluster(OptionalLong.empty());
+    SourceWatermark watermark = Marker.createWatermark(cluster);
+    currentClient = cluster;
+    return watermark;
   }
 
   @Override
-  public SourceWatermark addFingerprint(SourceWatermark watermark) {
-    Position.Builder position = parsePosition(watermark).toBuilder();
-    try {
-      position.setFingerprint(fingerprints.getFingerprint(watermark.version()));
-    } catch (HistoryUnavailableException e) {
-      throw new UnavailableException(
-          "etcd compacted revision %d while it was read".formatted(watermark.version()), e);
-    }
-    return new SourceWatermark(
-        watermark.historyId(), watermark.version(), List.of(position.build().toByteString()));
+  public SourceWatermark readWatermark(String historyId) {
+    return Marker.createWatermark(selectCluster(historyId));
   }
 
   @Override
   public boolean isContinuation(SourceWatermark earlier, SourceWatermark later) {
-    Position earlierPosition = parsePosition(earlier);
-    Position laterPosition = parsePosition(later);
-    if (laterPosition.hasMaxRaftOffset()
-        && laterPosition.getMaxRaftOffset() < earlierPosition.getMinRaftOffset()) {
-      return false;
+    Optional<Marker> expected = Marker.findInWatermark(earlier);
+    if (expected.isEmpty()) {
+      return true;
+    } else if (earlier.version() == later.version()) {
+      return expected.equals(Marker.findInWatermark(later));
     }
     try {
-      return Fingerprints.areEqual(
-          earlierPosition.getFingerprint(), fingerprints.getFingerprint(earlier.version()));
-    } catch (HistoryUnavailableException _) {
-      // Only a watch that is already open, and so of the same history, can continue from there.
-      return true;
+      return readInHistory(later, member -> findRetainedMarker(member, earlier.version()))
+          // Only a watch that is open can pass a compacted marker, and its reader checks the next.
+          .map(expected.get()::equals)
+          .orElse(true);
+    } catch (HistoryUnavailableException e) {
+      throw new UnavailableException(
+          "etcd lost revision %d while it was read: %s".formatted(later.version(), e.getMessage()));
     }
   }
 
-  @Override
-  public long getConnectionEpoch() {
-    return connectionEpoch.getEpoch();
+  private static Optional<Marker> findRetainedMarker(EtcdClient member, long revision) {
+    try {
+      return Optional.of(Marker.read(member, revision));
+    } catch (HistoryUnavailableException _) {
+      return Optional.empty();
+    }
   }
 
   @Override
   public CommitReader openReader(int partition, SourceWatermark after) {
-    client.readHeader(after.version());
-    EtcdClient member = client.pinMember();
-    String clusterId = formatClusterId(member.readHeader(after.version()));
-    if (!clusterId.equals(after.historyId())) {
-      throw new HistoryUnavailableException(
-          "etcd has the cluster ID %s; expected %s".formatted(clusterId, after.historyId()));
-    }
-    return new WatchReader(
-        member,
-        fingerprints,
-        largeRevisions,
-        new ReaderPace(pacePeriod, Ticker.systemTicker()),
-        () -> client.avoidMember(member),
-        after.version());
+    return readInHistory(
+        after,
+        member ->
+            new WatchReader(
+                member,
+                largeRevisions,
+                new ReaderPace(pacePeriod, Ticker.systemTicker()),
+                () -> client.avoidMember(member),
+                after.version()));
   }
 
   @Override
   public OptionalLong readLeaseTtlSeconds(long leaseId) {
-    return Leases.readTtlSeconds(client, leaseId);
+    return Leases.readTtlSeconds(currentClient, leaseId);
   }
 
   @Override
   public List<Row> scanSnapshot(long version, KeyRange range, int maxBytes) {
-    return client.scanRows(version, range, maxBytes);
+    return scanRows(currentClient, version, range, maxBytes);
   }
 
-  private static String formatClusterId(ResponseHeader header) {
-    return Long.toHexString(header.getClusterId());
+  @Override
+  public List<Row> scanSnapshot(
+      SourceWatermark watermark, long version, KeyRange range, int maxBytes) {
+    return readInHistory(watermark, member -> scanRows(member, version, range, maxBytes));
   }
 
-  static Position parsePosition(SourceWatermark watermark) {
+  private static List<Row> scanRows(EtcdClient client, long version, KeyRange range, int maxBytes) {
+    List<Row> page = client.scanRows(version, range, maxBytes);
+    List<Row> rows = page.stream().filter(row -> !row.key().equals(Marker.KEY)).toList();
+    Key nextKey = Marker.KEY.getSuccessor();
+    return rows.isEmpty() && !page.isEmpty() && range.contains(nextKey)
+        ? client.scanRows(version, new KeyRange(nextKey, range.endKey()), maxBytes)
+        : rows;
+  }
+
+  @Override
+  public List<String> readWarnings(String historyId) {
+    return selectCluster(historyId).describeStrays();
+  }
+
+  /**
+   * Runs {@code read} on one connection that has the marker of {@code watermark}.
+   *
+   * @throws HistoryUnavailableException if the cluster has compacted its revision, or has another
+   *     history
+   */
+  private <T> T readInHistory(SourceWatermark watermark, Function<EtcdClient, T> read) {
+    EtcdClient cluster = selectCluster(watermark.historyId());
+    // Finds a member that answers, and opens the connection.
+    cluster.readHeader(watermark.version());
+    EtcdClient member = cluster.pinMember();
     try {
-      return Position.parseFrom(watermark.positions().getFirst());
-    } catch (InvalidProtocolBufferException e) {
-      throw new TidemarkException(
-          "the position of revision %d is malformed".formatted(watermark.version()), e);
+      long connectionNumber = member.getConnectionNumber();
+      Marker.findInWatermark(watermark)
+          .ifPresent(expected -> expected.checkEqual(Marker.read(member, expected.revision())));
+      T result = read.apply(member);
+      member.checkConnection(connectionNumber);
+      return result;
+    } catch (UnavailableException e) {
+      var _ = client.avoidMember(member);
+      throw e;
     }
+  }
+
+  private EtcdClient selectCluster(String historyId) {
+    EtcdClient cluster =
+        client.expectCluster(OptionalLong.of(Long.parseUnsignedLong(historyId, 16)));
+    currentClient = cluster;
+    return cluster;
   }
 
   @Override

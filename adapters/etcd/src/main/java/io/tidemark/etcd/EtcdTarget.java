@@ -33,7 +33,8 @@ class EtcdTarget implements VersionedTarget {
   private static final KeyRanges PROGRESS_RANGES =
       KeyRanges.of(KeyRange.ofKey(PROGRESS_KEY), KeyRange.ofKey(PENDING_PUT_KEY));
 
-  private static final KeyRanges RESERVED_RANGES = PROGRESS_RANGES;
+  private static final KeyRanges RESERVED_RANGES =
+      PROGRESS_RANGES.union(KeyRanges.of(KeyRange.ofKey(Marker.KEY)));
 
   /** The default of etcd's {@code --max-txn-ops}. */
   private static final int MAX_TRANSACTION_ROW_COUNT = 128;

@@ -24,11 +24,13 @@ record Revision(long number, List<Event> events, List<Key> deletedKeys) {
     return events.stream().filter(event -> event.getType() == type).map(Event::getKv).toList();
   }
 
-  /** Returns the puts that are the last event of their key, which a read at the revision sees. */
-  List<KeyValue> listSurvivingPuts() {
-    Map<ByteString, Event> lastEventsByKey = new HashMap<>();
-    events.forEach(event -> lastEventsByKey.put(event.getKv().getKey(), event));
-    return new Revision(number, List.copyOf(lastEventsByKey.values())).listPairs(Event.Type.PUT);
+  /** Returns the value that this revision has put into the marker key, or an empty one. */
+  ByteString findMarkerValue() {
+    return listPairs(Event.Type.PUT).stream()
+        .filter(pair -> pair.getKey().equals(Marker.KEY.toByteString()))
+        .map(KeyValue::getValue)
+        .findFirst()
+        .orElse(ByteString.EMPTY);
   }
 
   /** Returns the number of created keys minus the number of deleted keys. */
@@ -56,6 +58,8 @@ record Revision(long number, List<Event> events, List<Key> deletedKeys) {
       leaseIds.put(Key.of(event.getKv().getKey()), event.getKv().getLease());
     }
     leaseIds.values().removeIf(id -> id == 0);
+    writes.remove(Marker.KEY);
+    leaseIds.remove(Marker.KEY);
     return new SourceCommit(number, writes, leaseIds);
   }
 }

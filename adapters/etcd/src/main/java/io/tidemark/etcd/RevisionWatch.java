@@ -105,10 +105,7 @@ final class RevisionWatch implements AutoCloseable {
 
   /** Throws {@link UnavailableException} if the member may have restarted since the watch began. */
   void checkSameConnection() {
-    if (client.getConnectionNumber() != connectionNumber) {
-      throw new UnavailableException(
-          "the connection to etcd changed during the watch after revision " + returnedRevision);
-    }
+    client.checkConnection(connectionNumber);
   }
 
   private void receiveEvents() {

@@ -57,7 +57,7 @@ record SelectedCluster(long clusterId, Set<Set<Long>> memberLists, List<MemberId
             .toList();
     if (candidates.isEmpty()) {
       throw new NoClusterException(
-          "no endpoint of etcd answers with the expected cluster ID %x: %s"
+          "no endpoint of etcd answers with the expected cluster ID %x: %s; if etcd was replaced, remove each task and start a new one"
               .formatted(expectedId.orElseThrow(), description));
     }
     Predicate<MemberIdentity> hasMajority =

@@ -3,22 +3,25 @@ package io.tidemark.etcd;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.SourceCommit;
+import io.tidemark.api.source.SourceWatermark;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Returns the revisions of a watch once it has proved that no compaction has dropped a delete from
  * them. If a compaction has reached them, the proof is that etcd has as many keys as the events
  * imply: a dropped delete makes that number too high at every later revision.
+ *
+ * <p>It uses one connection, and so reads one history, which a {@link Marker} identifies.
  */
 final class WatchReader implements CommitReader {
   private static final int BATCH_BYTES = 4 << 20;
   private static final long UNCOUNTED = -1;
 
   private final EtcdClient client;
-  private final Fingerprints fingerprints;
   private final LargeRevisions largeRevisions;
   private final ReaderPace pace;
   private final BooleanSupplier memberSwitch;
@@ -28,6 +31,9 @@ final class WatchReader implements CommitReader {
   /** The number of keys at the watch's returned revision. */
   private long keyCount = UNCOUNTED;
 
+  /** What the last returned revision has put into the marker key; null before the first. */
+  private @Nullable Marker lastMarker;
+
   /**
    * Reads from the one member of {@code client}.
    *
@@ -35,12 +41,10 @@ final class WatchReader implements CommitReader {
    */
   WatchReader(
       EtcdClient client,
-      Fingerprints fingerprints,
       LargeRevisions largeRevisions,
       ReaderPace pace,
       BooleanSupplier memberSwitch,
       long afterRevision) {
-    this.fingerprints = fingerprints;
     this.client = client;
     this.largeRevisions = largeRevisions;
     this.pace = pace;
@@ -50,26 +54,63 @@ final class WatchReader implements CommitReader {
 
   @Override
   public Optional<SourceCommit> readCommit(long untilVersion) {
-    long lastRevision = watch.getReturnedRevision();
-    if (revisions.isEmpty() && lastRevision < untilVersion) {
-      pace.startBatch();
-      // A member that lags can keep its watch alive for ever. The next reader takes another one.
-      long appliedRevision = client.awaitRevision(untilVersion);
-      if (keyCount == UNCOUNTED) {
-        largeRevisions.checkReadable(client, lastRevision);
-        keyCount = client.countKeys(lastRevision).getCount();
-      }
-      receiveBatch(untilVersion);
-      if (client.isCompacted(lastRevision)) {
-        checkKeyCount(lastRevision);
-      }
-      watch.checkSameConnection();
-      fingerprints.checkRevision(revisions.getLast());
-      pace.finishBatch(appliedRevision - lastRevision);
+    if (revisions.isEmpty() && watch.getReturnedRevision() < untilVersion) {
+      bufferRevisions(untilVersion);
     }
-    return revisions.isEmpty() || revisions.getFirst().number() > untilVersion
-        ? Optional.empty()
-        : Optional.of(revisions.remove().toCommit());
+    if (revisions.isEmpty() || revisions.getFirst().number() > untilVersion) {
+      return Optional.empty();
+    }
+    Revision revision = revisions.remove();
+    lastMarker = new Marker(revision.number(), revision.findMarkerValue());
+    return Optional.of(revision.toCommit());
+  }
+
+  @Override
+  public void checkWatermark(SourceWatermark watermark) {
+    Marker.findInWatermark(watermark)
+        .ifPresent(expected -> expected.checkEqual(findMarker(expected.revision())));
+  }
+
+  /** Prefers the events, because a compaction may have passed them while the watch was open. */
+  private Marker findMarker(long number) {
+    if (lastMarker != null && lastMarker.revision() == number) {
+      return lastMarker;
+    }
+    while (true) {
+      for (Revision revision : revisions) {
+        if (revision.number() == number) {
+          return new Marker(number, revision.findMarkerValue());
+        }
+      }
+      try {
+        Marker marker = Marker.read(client, number);
+        watch.checkSameConnection();
+        return marker;
+      } catch (HistoryUnavailableException e) {
+        if (watch.getReturnedRevision() >= number) {
+          throw e;
+        }
+        bufferRevisions(number);
+      }
+    }
+  }
+
+  /** Adds at least one revision. */
+  private void bufferRevisions(long untilRevision) {
+    long lastRevision = watch.getReturnedRevision();
+    pace.startBatch();
+    // A member that lags can keep its watch alive for ever. The next reader takes another one.
+    long appliedRevision = client.awaitRevision(untilRevision);
+    if (keyCount == UNCOUNTED) {
+      largeRevisions.checkReadable(client, lastRevision);
+      keyCount = client.countKeys(lastRevision).getCount();
+    }
+    receiveBatch(untilRevision);
+    if (client.isCompacted(lastRevision)) {
+      checkKeyCount(lastRevision);
+    }
+    watch.checkSameConnection();
+    pace.finishBatch(appliedRevision - lastRevision);
   }
 
   @Override

@@ -11,7 +11,6 @@ import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.SourceCommit;
-import io.tidemark.api.source.SourceWatermark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,10 +142,7 @@ class BacklogTest {
   }
 
   private CommitReader openReader(long afterRevision) {
-    return source.openReader(
-        0,
-        new SourceWatermark(
-            source.readWatermark().historyId(), afterRevision, List.of(ByteString.EMPTY)));
+    return source.openReader(0, etcd.createUnmarkedWatermark(afterRevision));
   }
 
   private void checkCommits(CommitReader reader, long firstRevision, long lastRevision) {

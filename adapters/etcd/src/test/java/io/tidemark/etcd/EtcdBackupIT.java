@@ -161,6 +161,14 @@ class EtcdBackupIT {
     return new Sample(Long.toString(checkpointTs), minRevision, source.readRevision());
   }
 
+  /** Returns the revision of the checkpoint once that is the newest, and so no marker follows. */
+  private long waitUntilIdle() {
+    return await()
+        .atMost(TIMEOUT)
+        .until(this::waitUntilRestorable, sample -> sample.minRevision() == sample.maxRevision())
+        .maxRevision();
+  }
+
   private void checkRestoreIntoEtcd(Sample sample) throws IOException {
     try (var target = new EtcdCluster(directory, 1)) {
       checkState(sample, restoreInto(target, sample.time()).checkSuccess(), target);
@@ -225,7 +233,7 @@ class EtcdBackupIT {
 
   /** A compaction fails a paused task only if it passes the task's cursor. */
   private void checkCompactions() throws IOException {
-    long revision = waitUntilRestorable().maxRevision();
+    long revision = waitUntilIdle();
     SortedMap<Key, ByteString> expected = source.readState("", revision);
     runTask("pause etcd");
     source.compactHistory(revision);
@@ -263,9 +271,8 @@ class EtcdBackupIT {
   /** The restored etcd passes its old revision while no process of the backup can read it. */
   private void checkRestoredSource() throws IOException {
     Path snapshot = source.saveSnapshot();
-    long revision =
-        source.commitWrites(Map.of(Key.ofUtf8("undone"), Optional.of(ByteString.EMPTY)));
-    waitUntilRestorable();
+    source.commitWrites(Map.of(Key.ofUtf8("undone"), Optional.of(ByteString.EMPTY)));
+    long revision = waitUntilIdle();
     List<String> readers = List.of("agent-1", "agent-2", "coordinator-1", "coordinator-2");
     readers.forEach(name -> sendSignal(name, "STOP"));
     Instant restoreTime = Instant.now();

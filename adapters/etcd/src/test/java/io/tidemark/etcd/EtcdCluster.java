@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.etcd.proto.DeleteRangeRequest;
 import io.tidemark.etcd.proto.PutRequest;
 import io.tidemark.etcd.proto.TxnRequest;
@@ -205,6 +206,18 @@ final class EtcdCluster implements AutoCloseable {
     runEtcdctl(address, "auth", "enable");
   }
 
+  /** Lets "unprivileged" do what {@code permission} names, in the syntax of etcdctl. */
+  void grantPermission(String role, String... permission) {
+    String address = clientAddresses.getFirst();
+    String user = "--user=root:password";
+    runEtcdctl(address, user, "role", "add", role);
+    runEtcdctl(address, user, "user", "grant-role", "unprivileged", role);
+    runEtcdctl(
+        address,
+        Stream.concat(Stream.of(user, "role", "grant-permission", role), Stream.of(permission))
+            .toArray(String[]::new));
+  }
+
   void defragmentMembers() {
     runEtcdctl(String.join(",", clientAddresses), "defrag");
   }
@@ -234,6 +247,19 @@ final class EtcdCluster implements AutoCloseable {
         .ignoreExceptionsInstanceOf(UnavailableException.class)
         .until(() -> client.readHeader(EtcdClient.CURRENT_REVISION), _ -> true)
         .getRevision();
+  }
+
+  /** Returns a watermark at {@code revision} without a marker, as release 0.6.0 stored them. */
+  SourceWatermark createUnmarkedWatermark(long revision) {
+    long clusterId = client.readHeader(EtcdClient.CURRENT_REVISION).getClusterId();
+    return new SourceWatermark(Long.toHexString(clusterId), revision, List.of(ByteString.EMPTY));
+  }
+
+  /** Waits until etcd answers, and commits the same put until it has {@code revision}. */
+  void writeUntil(long revision) {
+    while (readRevision() < revision) {
+      commitWrites(Map.of(Key.ofUtf8("heartbeat"), Optional.of(ByteString.EMPTY)));
+    }
   }
 
   /** Commits one transaction, and returns its revision. An absent value deletes its key. */
@@ -271,7 +297,10 @@ final class EtcdCluster implements AutoCloseable {
     runEtcdctl(String.join(",", clientAddresses), "compaction", "--physical", "" + revision);
   }
 
-  /** Returns the keys under {@code prefix} at {@code revision}, or now if that is zero. */
+  /**
+   * Returns the keys under {@code prefix} at {@code revision}, or now if that is zero, except the
+   * marker.
+   */
   SortedMap<Key, ByteString> readState(String prefix, long revision) {
     String json =
         runEtcdctl(
@@ -287,6 +316,7 @@ final class EtcdCluster implements AutoCloseable {
                     Key.wrap(decoder.decode(pair.group(1))),
                     ByteString.copyFrom(
                         decoder.decode(pair.group(2) == null ? "" : pair.group(2)))));
+    state.remove(Marker.KEY);
     return state;
   }
 

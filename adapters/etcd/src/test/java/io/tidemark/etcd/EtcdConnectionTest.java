@@ -159,7 +159,6 @@ class EtcdConnectionTest {
       try (var reader =
           new WatchReader(
               member,
-              new Fingerprints(client),
               new LargeRevisions(Long.MAX_VALUE),
               new ReaderPace(period, Ticker.systemTicker()),
               () -> client.avoidMember(member),
@@ -213,6 +212,25 @@ class EtcdConnectionTest {
   }
 
   @Test
+  void namesTheMarkerUntilTheUserMayWriteIt() throws Exception {
+    Path user = createCertificate("unprivileged");
+    etcd.enableAuthentication();
+    etcd.grantPermission("reader", "read", "", "--prefix");
+    Path server = restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + user);
+    String url =
+        "%s?cacert=%s&cert=%s&key=%s"
+            .formatted(etcd.getUrl(), server, user, user.resolveSibling("key.pem"));
+    try (ChangeSource source = new EtcdAdapter().openSource(url)) {
+      assertThatThrownBy(() -> Waits.awaitAvailable(source::readWatermark))
+          .hasMessageContaining("grant-permission ROLE readwrite /tidemark/marker");
+
+      etcd.grantPermission("marker", "readwrite", "/tidemark/marker");
+
+      assertThat(Waits.awaitAvailable(source::readWatermark).version()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void leavesAMemberWithoutALeaderBehindALoadBalancer() throws IOException {
     try (var partitioned = new EtcdCluster(directory, 2);
         var balancer = new FaultyProxy(partitioned.getUrl(), Double.MAX_VALUE);
@@ -235,34 +253,27 @@ class EtcdConnectionTest {
     }
   }
 
-  /** Expected to fail: for the fingerprint of one revision, etcd builds up to 1,000 in memory. */
   @Test
-  void knownIssueCatchUpMakesEtcdSendTheBacklogOnce() throws IOException {
+  void catchUpMakesEtcdSendTheBacklogOnce() throws IOException {
     int revisionCount = 10;
     var value = Optional.of(ByteString.copyFrom(new byte[1 << 20]));
     etcd.commitWrites(Map.of(Key.ofUtf8("a"), Optional.of(ByteString.EMPTY)));
     SourceWatermark start;
     try (ChangeSource earlierRun = new EtcdAdapter().openSource(etcd.getUrl())) {
-      start = earlierRun.addFingerprint(earlierRun.readWatermark());
+      start = earlierRun.readWatermark();
     }
     for (int index = 0; index < revisionCount; index++) {
       etcd.commitWrites(Map.of(Key.ofUtf8("key"), value));
     }
     try (var proxy = new FaultyProxy(etcd.getUrl(), Double.MAX_VALUE);
         ChangeSource source = new EtcdAdapter().openSource(proxy.getUrl())) {
-      SourceWatermark end = source.addFingerprint(source.readWatermark());
+      SourceWatermark end = source.readWatermark();
       assertThat(source.isContinuation(start, end)).isTrue();
       try (CommitReader reader = source.openReader(0, start)) {
         assertThat(reader.readCommit(end.version())).isPresent();
       }
 
-      assertThatThrownBy(
-              () ->
-                  assertThat(proxy.getForwardedBytes() >> 20)
-                      .as("the sent MiB")
-                      .isLessThan(revisionCount * 3L / 2))
-          .isInstanceOf(AssertionError.class)
-          .hasMessageContaining("the sent MiB");
+      assertThat(proxy.getForwardedBytes() >> 20).isLessThan(revisionCount * 3L / 2);
     }
   }
 

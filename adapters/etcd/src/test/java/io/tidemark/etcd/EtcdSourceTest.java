@@ -1,15 +1,18 @@
 package io.tidemark.etcd;
 
+import static io.tidemark.etcd.Waits.awaitAvailable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
-import io.tidemark.api.UnavailableException;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.CommitReader;
+import io.tidemark.api.source.Row;
 import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.io.IOException;
@@ -39,39 +42,117 @@ class EtcdSourceTest {
     source = new EtcdAdapter().openSource(etcd.getUrl());
   }
 
-  /** The snapshot is of an empty cluster, so that the Raft index shows nothing. */
+  /** Both histories have the same keys and values, and the same writes of clients at their end. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void detectsRestoreWithOtherEventsAtLastRevision(boolean isCompacted) throws IOException {
+  void detectsRestoreThatReachesTheSameRevision(boolean isCompacted) throws IOException {
     Path snapshot = etcd.saveSnapshot();
-    writeKeys("undone", "heartbeat");
+    etcd.writeUntil(5);
     SourceWatermark earlier = readWatermark();
 
     etcd.restoreSnapshot(snapshot);
-    writeKeys("heartbeat", "heartbeat");
+    etcd.writeUntil(5);
+    SourceWatermark diverged = readWatermark();
     if (isCompacted) {
       etcd.compactHistory(earlier.version());
     }
 
-    SourceWatermark diverged = readWatermark();
     assertThat(diverged.historyId()).isEqualTo(earlier.historyId());
     assertThat(diverged.version()).isEqualTo(earlier.version());
     assertThat(source.isContinuation(earlier, diverged)).isFalse();
     writeKeys("later");
     assertThat(source.isContinuation(earlier, readWatermark())).isFalse();
+    assertThatThrownBy(() -> source.openReader(0, earlier))
+        .hasMessageContaining("lacks the marker");
+    assertThatThrownBy(() -> source.scanSnapshot(earlier, earlier.version(), KeyRange.ALL, 1))
+        .isInstanceOf(HistoryUnavailableException.class)
+        .hasMessageContaining("lacks the marker");
+  }
+
+  /** The restore keeps the reader's first marker, and replaces the revisions before the next. */
+  @ParameterizedTest
+  @CsvSource({"1,false", "1,true", "3,false", "3,true"})
+  void readerRefusesTheRevisionsOfAnotherHistory(int readCount, boolean isCompacted)
+      throws IOException {
+    SourceWatermark start = readWatermark();
+    Path snapshot = etcd.saveSnapshot();
+    writeKeys("undone", "heartbeat");
+    SourceWatermark end = readWatermark();
+    etcd.restoreSnapshot(snapshot);
+    etcd.writeUntil(end.version() + 1);
+
+    try (CommitReader reader = awaitAvailable(() -> source.openReader(0, start))) {
+      for (int count = 1; count <= readCount; count++) {
+        assertThat(reader.readCommit(start.version() + count)).isPresent();
+      }
+      if (isCompacted) {
+        etcd.compactHistory(end.version() + 1);
+      }
+
+      assertThatThrownBy(() -> reader.checkWatermark(end))
+          .isInstanceOf(HistoryUnavailableException.class)
+          .hasMessageContaining("lacks the marker");
+    }
   }
 
   @Test
-  void detectsRestoreThatRepeatsLastRevision() throws IOException {
-    writeKeys("a", "b", "c", "d", "e", "f", "g", "h");
-    Path snapshot = etcd.saveSnapshot();
-    writeKeys("undone", "heartbeat");
-    SourceWatermark earlier = readWatermark();
+  void openReaderPassesMarkersThatAreCompacted() {
+    SourceWatermark start = readWatermark();
+    writeKeys("first", "second");
+    SourceWatermark middle = readWatermark();
+    try (CommitReader reader = source.openReader(0, start)) {
+      assertThat(reader.readCommit(start.version() + 1)).isPresent();
+      writeKeys("third");
+      etcd.compactHistory(middle.version() + 1);
 
-    etcd.restoreSnapshot(snapshot);
-    writeKeys("diverged", "heartbeat");
+      assertThat(source.isContinuation(middle, readWatermark())).isTrue();
+      reader.checkWatermark(middle);
+      assertThat(reader.readCommit(middle.version()).orElseThrow().writes())
+          .containsOnlyKeys(Key.ofUtf8("second"));
+    }
+  }
 
-    assertThat(source.isContinuation(earlier, readWatermark())).isFalse();
+  @Test
+  void writesNoMarkerWhileTheNewestRevisionIsOne() {
+    SourceWatermark first = readWatermark();
+
+    try (ChangeSource other = new EtcdAdapter().openSource(etcd.getUrl())) {
+      assertThat(Waits.<SourceWatermark>awaitAvailable(other::readWatermark)).isEqualTo(first);
+    }
+    assertThat(readWatermark()).isEqualTo(first);
+    assertThat(etcd.readRevision()).isEqualTo(first.version());
+  }
+
+  @Test
+  void omitsTheMarkerAndSurvivesItsDeletion() {
+    SourceWatermark start = readWatermark();
+    etcd.commitWrites(Map.of(Marker.KEY, Optional.empty(), Key.ofUtf8("key"), EMPTY_VALUE));
+    SourceWatermark end = readWatermark();
+
+    assertThat(source.isContinuation(start, end)).isTrue();
+    assertThat(source.scanSnapshot(start, start.version(), KeyRange.ALL, 1)).isEmpty();
+    assertThat(source.scanSnapshot(end, end.version(), KeyRange.ALL, 1))
+        .extracting(Row::key)
+        .containsExactly(Key.ofUtf8("key"));
+    try (CommitReader reader = source.openReader(0, start)) {
+      assertThat(reader.readCommit(end.version()).orElseThrow().writes())
+          .containsOnlyKeys(Key.ofUtf8("key"));
+      assertThat(reader.readCommit(end.version()).orElseThrow().writes()).isEmpty();
+      reader.checkWatermark(end);
+    }
+  }
+
+  @Test
+  void refusesAGrpcProxyThatATargetAccepts() throws IOException {
+    String url = etcd.startGrpcProxy();
+    try (ChangeSource proxied = new EtcdAdapter().openSource(url);
+        BatchTarget target = new EtcdAdapter().openTarget(url)) {
+      assertThat(awaitAvailable(target::readProgress)).isEmpty();
+      assertThatThrownBy(() -> awaitAvailable(proxied::readWatermark))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContainingAll("gRPC proxy", "name the members");
+    }
+    assertThat(etcd.readRevision()).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -117,18 +198,6 @@ class EtcdSourceTest {
     etcd.readRevision();
 
     assertThat(source.isContinuation(earlier, readWatermark())).isTrue();
-  }
-
-  /** A second read would lack the delete. */
-  @Test
-  void readsFingerprintOnceForEachConnection() {
-    writeKeys("deleted");
-    etcd.commitWrites(Map.of(Key.ofUtf8("deleted"), Optional.empty()));
-    SourceWatermark first = readWatermark();
-    etcd.compactHistory(first.version());
-
-    assertThat(EtcdSource.parsePosition(readWatermark()).getFingerprint())
-        .isEqualTo(EtcdSource.parsePosition(first).getFingerprint());
   }
 
   @ParameterizedTest
@@ -194,22 +263,36 @@ class EtcdSourceTest {
   void continuesPositionOfFirstFormat() {
     writeKeys("fixture");
     SourceWatermark current = readWatermark();
-    String position =
-        "CAYQBhpECiAv804d5Ca6YECBtRY5YvgvmksxnjApFso+xXF7BVrbIhIg47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
-    var stored =
-        new SourceWatermark(
-            current.historyId(),
-            2,
-            List.of(ByteString.copyFrom(Base64.getDecoder().decode(position))));
+    SourceWatermark stored =
+        createWatermark(
+            "CAYQBhpECiAv804d5Ca6YECBtRY5YvgvmksxnjApFso+xXF7BVrbIhIg47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=");
 
-    assertThat(EtcdSource.parsePosition(stored).getMinRaftOffset()).isEqualTo(3);
     assertThat(source.isContinuation(stored, current)).isTrue();
+    try (CommitReader reader = source.openReader(0, stored)) {
+      assertThat(reader.readCommit(current.version())).isPresent();
+    }
+  }
+
+  /** The hash is the one that release 0.6.0 computes for this put, and compares. */
+  @Test
+  void keepsTheFormatOfAMarkerPosition() {
+    etcd.commitWrites(Map.of(Marker.KEY, Optional.of(ByteString.copyFromUtf8("fixture"))));
+
+    assertThat(readWatermark())
+        .isEqualTo(
+            createWatermark(
+                "CP///////////wEaIgogRKZbOQZmTyfaudwFa9BFtQQF4W55UOesNuE+ly8OBvgiB2ZpeHR1cmU="));
+  }
+
+  private SourceWatermark createWatermark(String position) {
+    return new SourceWatermark(
+        etcd.createUnmarkedWatermark(2).historyId(),
+        2,
+        List.of(ByteString.copyFrom(Base64.getDecoder().decode(position))));
   }
 
   private SourceWatermark readWatermark() {
-    return await()
-        .ignoreExceptionsInstanceOf(UnavailableException.class)
-        .until(() -> source.addFingerprint(source.readWatermark()), _ -> true);
+    return awaitAvailable(source::readWatermark);
   }
 
   /** Waits until etcd answers, and commits one revision for each key. */

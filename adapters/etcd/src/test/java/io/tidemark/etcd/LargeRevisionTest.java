@@ -9,7 +9,6 @@ import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.CommitReader;
-import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,13 +86,6 @@ class LargeRevisionTest {
   }
 
   @Test
-  void comparesOnlyThePutsInItsFingerprint() {
-    try (var client = new EtcdClient(EtcdUrl.parse(etcd.getUrl()))) {
-      assertThat(new Fingerprints(client).getFingerprint(deleteRevision).hasDeleteHash()).isFalse();
-    }
-  }
-
-  @Test
   void stallsWithAReasonIfTheDeleteExceedsTheHeap() {
     try (var source = new EtcdSource(new EtcdClient(EtcdUrl.parse(etcd.getUrl())), 1 << 20)) {
       for (int attempt = 0; attempt < 2; attempt++) {
@@ -121,9 +113,6 @@ class LargeRevisionTest {
   }
 
   private static CommitReader openReader(ChangeSource source, long afterRevision) {
-    return source.openReader(
-        0,
-        new SourceWatermark(
-            source.readWatermark().historyId(), afterRevision, List.of(ByteString.EMPTY)));
+    return source.openReader(0, etcd.createUnmarkedWatermark(afterRevision));
   }
 }

@@ -1,10 +1,10 @@
 package io.tidemark.etcd;
 
+import static io.tidemark.etcd.Waits.awaitAvailable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -106,13 +106,5 @@ class StrayMemberTest {
           .isInstanceOf(UnavailableException.class);
       assertThat(other.readRevision()).isEqualTo(1);
     }
-  }
-
-  @CanIgnoreReturnValue
-  private static <T> T awaitAvailable(Callable<T> call) {
-    return await()
-        .atMost(Duration.ofMinutes(1))
-        .ignoreExceptionsInstanceOf(UnavailableException.class)
-        .until(call, _ -> true);
   }
 }

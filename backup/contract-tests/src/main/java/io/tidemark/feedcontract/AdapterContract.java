@@ -62,6 +62,7 @@ public abstract class AdapterContract {
       assertThat(reader.readCommit(putVersion)).isEmpty();
       assertThat(reader.readCommit(deleteVersion))
           .contains(new SourceCommit(deleteVersion, deletes));
+      reader.checkWatermark(getSource().readWatermark());
     }
   }
 

@@ -31,7 +31,6 @@ final class PartitionReader implements AutoCloseable {
 
   private final Timeline timeline;
   private final int partition;
-  private final long connectionEpoch;
   private final KeyRange range;
   private final CommitReader commits;
 
@@ -41,13 +40,7 @@ final class PartitionReader implements AutoCloseable {
   private long nextOffset;
   private boolean hasReturnedCommit;
 
-  PartitionReader(
-      ChangeSource source,
-      Timeline timeline,
-      int partition,
-      long firstOffset,
-      long connectionEpoch) {
-    this.connectionEpoch = connectionEpoch;
+  PartitionReader(ChangeSource source, Timeline timeline, int partition, long firstOffset) {
     this.timeline = timeline;
     this.partition = partition;
     range = source.listPartitions().get(partition);
@@ -58,10 +51,8 @@ final class PartitionReader implements AutoCloseable {
     commits = source.openReader(partition, start);
   }
 
-  boolean isAt(int expectedPartition, long offset, long expectedEpoch) {
-    return partition == expectedPartition
-        && nextOffset == offset
-        && connectionEpoch == expectedEpoch;
+  boolean isAt(int expectedPartition, long offset) {
+    return partition == expectedPartition && nextOffset == offset;
   }
 
   boolean shouldReopen() {
@@ -89,6 +80,7 @@ final class PartitionReader implements AutoCloseable {
         }
         nextOffset = version == untilVersion ? untilTs : interval.getTimestamp(version);
       }
+      commits.checkWatermark(interval.getEndWatermark());
     }
     if (hasReturnedCommit && !wasConnected) {
       // The reader may have connected to a store that was replaced after these offsets were mapped.

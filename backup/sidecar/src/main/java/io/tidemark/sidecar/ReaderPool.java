@@ -13,12 +13,10 @@ final class ReaderPool implements AutoCloseable {
 
   private final IdentityHashMap<PartitionReader, Stopwatch> idleTimes = new IdentityHashMap<>();
 
-  /**
-   * Removes and returns a reader that continues at {@code offset}, and was opened in {@code epoch}.
-   */
-  synchronized Optional<PartitionReader> takeReader(int partition, long offset, long epoch) {
+  /** Removes and returns a reader that continues at {@code offset}. */
+  synchronized Optional<PartitionReader> takeReader(int partition, long offset) {
     Optional<PartitionReader> reader =
-        idleTimes.keySet().stream().filter(idle -> idle.isAt(partition, offset, epoch)).findAny();
+        idleTimes.keySet().stream().filter(idle -> idle.isAt(partition, offset)).findAny();
     reader.ifPresent(idleTimes::remove);
     return reader;
   }

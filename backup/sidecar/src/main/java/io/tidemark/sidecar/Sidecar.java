@@ -36,7 +36,6 @@ public final class Sidecar implements Closeable {
     parts.register(BackupAgent.start(context, metadata, feed, feed));
     startTask("advance-timeline", ADVANCE_INTERVAL, feed::advanceTimeline);
     startTask("check-history", CHECK_INTERVAL, feed::checkTasks);
-    startTask("resume-comparisons", CHECK_INTERVAL, feed::resumeComparisons);
     startTask("release-history", RELEASE_INTERVAL, feed::releaseHistory);
     var taskCopy = new TaskRecordCopy(TaskRegistry.of(metadata), context.getDataDirectory());
     // A deployment with sidecars has no placement leader, which otherwise completes an upgrade.

@@ -1,6 +1,5 @@
 package io.tidemark.sidecar;
 
-import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
@@ -19,6 +18,7 @@ import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.Row;
+import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.timeline.Timeline;
@@ -36,7 +36,6 @@ import java.util.function.Supplier;
 public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
   private final ChangeSource source;
   private final Timeline timeline;
-  private final StateCheck stateCheck;
   private final SourceStreams streams;
   private final PartitionAssignment assignment;
   private final LeaseRecorder leases;
@@ -51,16 +50,8 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
 
   /** Joins the election of each partition as {@code processName}. */
   public SourceFeed(MetadataClient metadata, ChangeSource source, String processName) {
-    this(metadata, source, processName, StateCheck.DEFAULT_MAX_KEY_COUNT);
-  }
-
-  /** Compares the source's state only while it has at most {@code maxKeyCount} keys. */
-  @VisibleForTesting
-  public SourceFeed(
-      MetadataClient metadata, ChangeSource source, String processName, long maxKeyCount) {
     this.source = source;
     timeline = new Timeline(metadata, source);
-    stateCheck = new StateCheck(metadata, source, timeline, maxKeyCount);
     streams = new SourceStreams(metadata, source, timeline, storedStreams);
     leases =
         new LeaseRecorder(
@@ -96,25 +87,14 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
 
   @Override
   public Watermark closeTimestamp(GroupId group) {
-    return createWatermark(group, advanceCheckedTimeline());
+    return createWatermark(group, timeline.advanceTimeline());
   }
 
   @Override
   public Watermark closeTimestamp(GroupId group, long baselineTs) {
-    TimelinePage page = advanceCheckedTimeline();
+    TimelinePage page = timeline.advanceTimeline();
     Timeline.checkOrigin(page, baselineTs);
     return createWatermark(group, page);
-  }
-
-  /** A restored source that is idle must not advance the checkpoint either. */
-  private TimelinePage advanceCheckedTimeline() {
-    while (true) {
-      long epoch = stateCheck.confirmState(/* minVersion= */ 0);
-      TimelinePage page = timeline.advanceTimeline();
-      if (source.getConnectionEpoch() == epoch) {
-        return page;
-      }
-    }
   }
 
   private Watermark createWatermark(GroupId group, TimelinePage page) {
@@ -144,15 +124,12 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   }
 
   private ChangeBatch readBatch(int partition, OffsetRange offsets, int maxBytes) {
-    long epoch = stateCheck.confirmState(/* minVersion= */ 0);
     PartitionReader reader =
         readers
-            .takeReader(partition, offsets.first(), epoch)
-            .orElseGet(
-                () -> new PartitionReader(source, timeline, partition, offsets.first(), epoch));
+            .takeReader(partition, offsets.first())
+            .orElseGet(() -> new PartitionReader(source, timeline, partition, offsets.first()));
     try {
       ChangeBatch batch = reader.readBatch(offsets, maxBytes);
-      stateCheck.recordBatch(epoch, batch);
       if (reader.shouldReopen()) {
         reader.close();
       } else {
@@ -194,17 +171,18 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   }
 
   private SnapshotPage scanRange(KeyRange range, long snapshotTs, int maxBytes) {
-    long version = timeline.readInterval(snapshotTs).getVersion(snapshotTs);
+    TimelinePage.Interval interval = timeline.readInterval(snapshotTs);
+    long version = interval.getVersion(snapshotTs);
     if (range.encloses(VersionRecords.RANGE)) {
       return new SnapshotPage(
           KeyRanges.of(VersionRecords.RANGE),
           List.of(VersionRecords.createRecord(version, snapshotTs)));
     }
-    long epoch = stateCheck.confirmState(version);
-    List<Row> rows = source.scanSnapshot(version, range, maxBytes);
+    SourceWatermark watermark =
+        version == interval.start().version() ? interval.start() : interval.getEndWatermark();
+    List<Row> rows = source.scanSnapshot(watermark, version, range, maxBytes);
     // A store that was replaced meanwhile may have answered for its own version of that number.
     Timeline.checkOrigin(timeline.advanceTimeline(), snapshotTs);
-    stateCheck.checkEpoch(epoch);
     Key endKey = rows.isEmpty() ? range.endKey() : rows.getLast().key().getSuccessor();
     return new SnapshotPage(
         KeyRanges.of(new KeyRange(range.startKey(), endKey)),
@@ -236,16 +214,6 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   /** Fails the tasks whose loss of history no read would notice. */
   public void checkTasks() {
     streams.checkTasks(assignment.listGroups());
-  }
-
-  /**
-   * Retries suspended comparisons of the source's state. A standby does not, because its checksum
-   * would make the active sidecar scan again. Only one thread may call it.
-   */
-  public void resumeComparisons() {
-    if (!assignment.listGroups().isEmpty()) {
-      stateCheck.resumeComparisons();
-    }
   }
 
   void releaseHistory() {

@@ -7,6 +7,7 @@ import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
@@ -16,6 +17,7 @@ import io.tidemark.api.store.ClockStep;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
+import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.timeline.TimelinePage.Interval;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -38,6 +40,7 @@ public final class Timeline {
   private static final int MAX_SLOW_READ_COUNT = 3;
 
   private final ChangeSource source;
+  private final TaskRegistry registry;
   private final ClockMonitor clock;
   private final Ticker ticker;
   private final Document<TimelinePage> newestPage;
@@ -56,6 +59,7 @@ public final class Timeline {
 
   Timeline(MetadataClient metadata, ChangeSource source, InstantSource clock, Ticker ticker) {
     this.source = source;
+    registry = TaskRegistry.of(metadata);
     this.clock = new ClockMonitor(metadata, clock, ticker);
     this.ticker = ticker;
     newestPage = metadata.openDocument("timeline", TimelinePage.class, TimelinePage.EMPTY);
@@ -139,11 +143,19 @@ public final class Timeline {
 
   private SourceWatermark readWatermark(TimelinePage before) {
     try {
-      return source.readWatermark();
-    } catch (UnavailableException e) {
+      return !before.entries().isEmpty() && hasLiveTask()
+          ? source.readWatermark(before.historyId())
+          : source.readWatermark();
+    } catch (TidemarkException e) {
       clock.recordReadingDuringOutage(before.closedTs());
       throw e;
     }
+  }
+
+  /** Only an absence needs a current read, because it lets the timeline follow another store. */
+  private boolean hasLiveTask() {
+    return !registry.getCachedState().listLiveTasks().isEmpty()
+        || !registry.readState().listLiveTasks().isEmpty();
   }
 
   /**
@@ -152,7 +164,8 @@ public final class Timeline {
   private TimelinePage appendWatermark(TimelinePage before, SourceWatermark watermark, long nowTs) {
     boolean isContinuation =
         before.isContinuedBy(watermark)
-            && source.isContinuation(before.toWatermark(before.getLastEntry()), watermark);
+            && source.isContinuation(
+                before.getLastEntry().toWatermark(before.historyId()), watermark);
     if (before.isFull()) {
       fullPages.putValue(Long.toString(before.index()), before);
     }
@@ -167,14 +180,6 @@ public final class Timeline {
           }
           return (page.isFull() ? page.startNextPage() : page).addWatermark(watermark, nowTs);
         });
-  }
-
-  /** Begins a new history at the source's version, unless that of {@code originTs} has ended. */
-  public void endHistory(long originTs) {
-    SourceWatermark watermark = source.addFingerprint(source.readWatermark());
-    long nowTs = clock.readClock().getTimestamp();
-    newestPage.updateValue(
-        page -> page.originTs() == originTs ? page.startHistory(watermark, nowTs) : page);
   }
 
   /** Returns a possibly stale page without I/O. */

@@ -24,12 +24,25 @@ public record TimelinePage(
   private static final int MAX_ENTRY_COUNT = 32;
 
   /** A watermark of the source, with Base64 positions, and the timestamp of its version. */
-  public record Entry(long timestamp, long version, List<String> positions) {}
+  public record Entry(long timestamp, long version, List<String> positions) {
+    SourceWatermark toWatermark(String historyId) {
+      return new SourceWatermark(
+          historyId,
+          version,
+          positions.stream()
+              .map(position -> ByteString.copyFrom(BaseEncoding.base64().decode(position)))
+              .toList());
+    }
+  }
 
   /** The versions above {@code start} up to {@code end}, which have consecutive timestamps. */
   public record Interval(SourceWatermark start, long startTs, Entry end) {
     public long getTimestamp(long version) {
       return end.timestamp() - (end.version() - version);
+    }
+
+    public SourceWatermark getEndWatermark() {
+      return end.toWatermark(start.historyId());
     }
 
     /** Returns the highest version whose timestamp is at most {@code timestamp}. */
@@ -97,20 +110,12 @@ public record TimelinePage(
       if (start.timestamp() <= timestamp) {
         return Optional.of(
             new Interval(
-                toWatermark(start),
+                start.toWatermark(historyId),
                 start.timestamp(),
                 entries.get(Math.min(entryIndex + 1, entries.size() - 1))));
       }
     }
     return Optional.empty();
-  }
-
-  SourceWatermark toWatermark(Entry entry) {
-    List<ByteString> positions =
-        entry.positions().stream()
-            .map(position -> ByteString.copyFrom(BaseEncoding.base64().decode(position)))
-            .toList();
-    return new SourceWatermark(historyId, entry.version(), positions);
   }
 
   private static Entry createEntry(long timestamp, SourceWatermark watermark) {

@@ -17,8 +17,10 @@ import java.util.OptionalLong;
  * returns within a few seconds, or throws {@link UnavailableException}.
  */
 public interface ChangeSource extends AutoCloseable {
-  /** The {@link #getConnectionEpoch} of a store whose watermarks show every restore. */
-  long NO_EPOCH = 0;
+  /**
+   * @deprecated see {@link #getConnectionEpoch}
+   */
+  @Deprecated long NO_EPOCH = 0;
 
   /**
    * Returns the key range of each partition. The ranges are in order, cover all keys and never
@@ -33,6 +35,15 @@ public interface ChangeSource extends AutoCloseable {
    * watermark returned to any process, before this call.
    */
   SourceWatermark readWatermark();
+
+  /**
+   * As {@link #readWatermark()}, for a backup that has followed the history {@code historyId}. A
+   * source whose servers can belong to several stores asks only that store. It throws {@link
+   * UnavailableException} if that one may just be unreachable, because another ID fails every task.
+   */
+  default SourceWatermark readWatermark(String historyId) {
+    return readWatermark();
+  }
 
   /**
    * Returns {@code watermark} with what {@link #isContinuation} needs in its positions, such as a
@@ -53,11 +64,10 @@ public interface ChangeSource extends AutoCloseable {
   }
 
   /**
-   * Returns a positive number that rises if the store may have been restored between the responses
-   * that this object has received, for example because it has lost all connections. The sidecar
-   * then compares a scan with what it has read. Only for a store with one partition, which can scan
-   * at each version that it retains. It is called for each batch, and should rarely do I/O.
+   * @deprecated The sidecar no longer calls it, and compares no scans. Make each watermark unique,
+   *     and override {@link #isContinuation} and {@link CommitReader#checkWatermark}.
    */
+  @Deprecated
   default long getConnectionEpoch() {
     return NO_EPOCH;
   }
@@ -87,6 +97,16 @@ public interface ChangeSource extends AutoCloseable {
   List<Row> scanSnapshot(long version, KeyRange range, int maxBytes);
 
   /**
+   * As {@link #scanSnapshot(long, KeyRange, int)}, and throws {@link HistoryUnavailableException}
+   * unless the rows are of the history of {@code watermark}, whose version is at least {@code
+   * version}.
+   */
+  default List<Row> scanSnapshot(
+      SourceWatermark watermark, long version, KeyRange range, int maxBytes) {
+    return scanSnapshot(version, range, maxBytes);
+  }
+
+  /**
    * Returns the time to live that was granted to a lease which a {@link SourceCommit} or a {@link
    * Row} names, or empty if that lease has ended.
    */
@@ -99,6 +119,14 @@ public interface ChangeSource extends AutoCloseable {
    * commits up to {@code watermark}. Calls can arrive out of order.
    */
   default void releaseHistory(SourceWatermark watermark) {}
+
+  /**
+   * Returns the faults that stall no task of {@code historyId}, such as a server that belongs to
+   * another store. {@code task status} shows them.
+   */
+  default List<String> readWarnings(String historyId) {
+    return List.of();
+  }
 
   @Override
   void close();

@@ -19,6 +19,14 @@ public interface CommitReader extends AutoCloseable {
   Optional<SourceCommit> readCommit(long untilVersion);
 
   /**
+   * Throws unless the commits returned so far are of the history of {@code watermark}, which is not
+   * below any of them. The caller uses no commit before this call has returned.
+   *
+   * @throws HistoryUnavailableException if the store has another history
+   */
+  default void checkWatermark(SourceWatermark watermark) {}
+
+  /**
    * Returns whether a new reader is likely to be faster, for example on another server. The caller
    * then replaces this one when it can do so without losing a commit that it has read.
    */

@@ -84,6 +84,13 @@ final class BackupStartCommand extends BaseCommand {
   private Optional<Path> keysetFile = Optional.empty();
 
   @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description =
+          "The first of the consecutive ports for a new --directory. Default: a free range.")
+  private @Nullable Integer basePort;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       description =
@@ -93,11 +100,7 @@ final class BackupStartCommand extends BaseCommand {
   @Override
   protected void execute() {
     var _ = StorageUrl.parse(storageUrl);
-    try (ChangeSource source = SidecarAdapter.loadAdapter(sourceUrl).openSource(sourceUrl)) {
-      printProgress(
-          "The source is at version %d."
-              .formatted(readVersion(source, Comparators.min(timeout, REQUEST_TIMEOUT))));
-    }
+    checkSource();
     LocalCluster cluster = openCluster();
     printProgress("Starting %d processes...".formatted(cluster.listProcesses().size()));
     cluster.startCluster();
@@ -117,6 +120,24 @@ final class BackupStartCommand extends BaseCommand {
           To see its status: tidemark task status %s --cluster %s\
           """
               .formatted(task, Timestamps.format(checkpointTs), task, cluster.getConfigFile()));
+    }
+  }
+
+  /**
+   * A task that exists knows its store, so only its processes can tell whether a refusal matters.
+   */
+  private void checkSource() {
+    try (ChangeSource source = SidecarAdapter.loadAdapter(sourceUrl).openSource(sourceUrl)) {
+      try {
+        printProgress(
+            "The source is at version %d."
+                .formatted(readVersion(source, Comparators.min(timeout, REQUEST_TIMEOUT))));
+      } catch (InvalidInputException e) {
+        if (!LocalCluster.exists(directory)) {
+          throw e;
+        }
+        printProgress("Warning: " + e.getMessage());
+      }
     }
   }
 
@@ -189,14 +210,15 @@ final class BackupStartCommand extends BaseCommand {
 
   private LocalCluster openCluster() {
     if (!LocalCluster.exists(directory)) {
-      return LocalCluster.create(
-          directory,
+      ClusterOptions options =
           new ClusterOptions()
               .setSource(sourceUrl)
               .setObjectStore(false)
               .setLightweight(true)
               .setProcessCount(ProcessRole.METADATA, 1)
-              .setProcessCount(ProcessRole.COORDINATOR, 2));
+              .setProcessCount(ProcessRole.COORDINATOR, 2);
+      return LocalCluster.create(
+          directory, basePort == null ? options : options.setBasePort(basePort));
     }
     LocalCluster cluster = LocalCluster.open(directory);
     String configuredUrl = cluster.loadConfig().source();
