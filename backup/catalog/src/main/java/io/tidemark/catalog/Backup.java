@@ -19,6 +19,7 @@ import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.window.WindowContents;
 import io.tidemark.storage.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,8 @@ import java.util.function.Function;
  * Get and List permission. Thread-safe; the caller owns {@code store}.
  *
  * @param isWindowPinned whether {@code window} avoids damage that the stored window leads to
+ * @param isWindowTrusted false if {@code window} is an {@link UnauthenticatedWindow}, which serves
+ *     reads but permits no deletion
  * @param pinnedParent a view of the parent that avoids such damage
  */
 public record Backup(
@@ -39,6 +42,7 @@ public record Backup(
     Checkpoint checkpoint,
     Window window,
     boolean isWindowPinned,
+    boolean isWindowTrusted,
     Optional<Backup> pinnedParent,
     ManifestCache manifests) {
 
@@ -55,6 +59,7 @@ public record Backup(
         checkpoint,
         window,
         /* isWindowPinned= */ false,
+        /* isWindowTrusted= */ true,
         Optional.empty(),
         ManifestCache.NONE);
   }
@@ -70,14 +75,9 @@ public record Backup(
 
   /** Returns the window of a published incarnation before any maintenance. */
   public static Window createInitialWindow(BackupLayout layout, Checkpoint checkpoint) {
-    long startTs = checkpoint.task().startTs();
-    String manifestName =
-        layout.getRootDirectory() + checkpoint.publication().orElseThrow().snapshot();
-    return Window.newBuilder()
-        .setEarliestTs(startTs)
-        .addSnapshots(
-            SnapshotEntry.newBuilder().setSnapshotTs(startTs).setManifestName(manifestName))
-        .build();
+    return WindowContents.createInitialWindow(
+        checkpoint.task().startTs(),
+        layout.getRootDirectory() + checkpoint.publication().orElseThrow().snapshot());
   }
 
   public Backup withWindow(Window newWindow) {
@@ -88,6 +88,20 @@ public record Backup(
         checkpoint,
         newWindow,
         /* isWindowPinned= */ false,
+        isWindowTrusted,
+        Optional.empty(),
+        manifests);
+  }
+
+  Backup withUntrustedWindow(Window newWindow) {
+    return new Backup(
+        store,
+        layout,
+        encryption,
+        checkpoint,
+        newWindow,
+        /* isWindowPinned= */ false,
+        /* isWindowTrusted= */ false,
         Optional.empty(),
         manifests);
   }
@@ -101,6 +115,7 @@ public record Backup(
         checkpoint,
         window,
         isWindowPinned,
+        isWindowTrusted,
         pinnedParent,
         new ManifestCache());
   }
@@ -114,6 +129,7 @@ public record Backup(
         checkpoint,
         newWindow,
         /* isWindowPinned= */ true,
+        isWindowTrusted,
         pinnedParent,
         manifests);
   }
@@ -127,6 +143,7 @@ public record Backup(
         checkpoint,
         window,
         /* isWindowPinned= */ true,
+        isWindowTrusted,
         Optional.of(parent),
         manifests);
   }

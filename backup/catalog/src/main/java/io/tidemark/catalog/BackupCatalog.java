@@ -10,6 +10,7 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointMirror;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.window.StoredWindow;
@@ -91,11 +92,22 @@ public final class BackupCatalog {
 
   /** Summarizes an incarnation without a keyset. Damage is reported in the result. */
   public BackupSummary summarizeBackup(BackupLayout layout) {
+    return summarizeBackup(layout, Encryption.NONE);
+  }
+
+  /** With the incarnation's keyset, the result includes the times that an edited window hides. */
+  public BackupSummary summarizeBackup(BackupLayout layout, Encryption encryption) {
     String task = layout.task().value();
     String incarnation = layout.incarnation().value();
     try {
       Checkpoint checkpoint = readCheckpoint(layout);
-      Optional<Backup> backup = checkpoint.publication().flatMap(_ -> openUnlessDeleted(layout));
+      Optional<Backup> backup =
+          checkpoint
+              .publication()
+              .flatMap(
+                  _ ->
+                      openUnlessDeleted(
+                          layout, checkpoint.task().encrypted() ? encryption : Encryption.NONE));
       return new BackupSummary(
           task,
           incarnation,
@@ -122,11 +134,13 @@ public final class BackupCatalog {
     }
   }
 
-  private Optional<Backup> openUnlessDeleted(BackupLayout layout) {
+  private Optional<Backup> openUnlessDeleted(BackupLayout layout, Encryption encryption) {
     try {
-      return Optional.of(Backup.open(store, layout, Encryption.NONE));
+      return Optional.of(Backup.open(store, layout, encryption));
     } catch (DeletedBackupException _) {
       return Optional.empty();
+    } catch (KeysetException _) {
+      return openUnlessDeleted(layout, Encryption.NONE); // It has another keyset.
     }
   }
 }

@@ -12,17 +12,34 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the checkpoint and the window that make up a {@link Backup}. */
 public final class BackupLoader {
+  private static final Logger logger = LoggerFactory.getLogger(BackupLoader.class);
+
+  /** One command opens a backup many times. */
+  private static final Set<String> REPORTED_WINDOWS = ConcurrentHashMap.newKeySet();
+
   private BackupLoader() {}
 
   static Backup openBackup(ObjectStore store, BackupLayout layout, Encryption encryption) {
     // The window is read first: it never extends past the checkpoint that was current at the time.
-    Optional<StoredWindow> stored = StoredWindow.readWindow(store, layout);
+    Optional<StoredWindow> stored = StoredWindow.readWindow(store, layout, encryption);
     Backup initial = openWithInitialWindow(store, layout, encryption);
     if (stored.isPresent()) {
+      if (!stored.get().isTrusted()) {
+        Backup view = UnauthenticatedWindow.createView(initial, stored.get().window());
+        if (REPORTED_WINDOWS.add(store.getUrl() + layout.getWindowName())) {
+          logger.warn(
+              "The keyset does not authenticate {}: release 0.6.0 or earlier wrote it, the backup was moved, it was edited, or this is another keyset. Every time that storage still has is used. The compactor or 'tidemark backup repair' authenticates it",
+              layout.getWindowName());
+        }
+        return view;
+      }
       if (stored.get().window().getIsDeleted()) {
         throw new DeletedBackupException(layout);
       }

@@ -6,7 +6,12 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
+import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.manifest.StoredManifest;
+import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
@@ -15,20 +20,31 @@ import io.tidemark.storage.ObjectSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides from storage which continued incarnations still need their parent. It only reads. */
 public final class Descendants {
   private Descendants() {}
 
   /** Lists the pins that the children of {@code parent} need, without reading its window. */
-  public static List<Pin> listNeededPins(ObjectStore store, BackupLayout parent) {
+  public static List<Pin> listNeededPins(
+      ObjectStore store, BackupLayout parent, Encryption encryption) {
     var catalog = new BackupCatalog(store);
     List<Pin> pins = new ArrayList<>();
     for (BackupLayout child : catalog.listIncarnations(parent.task())) {
-      findParentLink(catalog, child)
+      if (child.equals(parent)) {
+        continue;
+      }
+      Stream.concat(
+              findParentLink(catalog, child).stream(),
+              findInheritedBase(store, child, encryption)
+                  .flatMap(StoredManifest::findParent)
+                  .stream())
           .filter(link -> link.incarnation().equals(parent.incarnation()))
-          .filter(_ -> needsParent(store, child))
-          .ifPresent(link -> pins.add(createPin(child.incarnation(), link.restoredTs())));
+          .map(link -> createPin(child.incarnation(), link.restoredTs()))
+          .distinct()
+          .filter(_ -> needsParent(store, child, encryption))
+          .forEach(pins::add);
     }
     return pins;
   }
@@ -91,12 +107,15 @@ public final class Descendants {
   }
 
   /** Returns false only if {@code child} can never read its parent again. Damage proves nothing. */
-  public static boolean needsParent(ObjectStore store, BackupLayout child) {
+  public static boolean needsParent(ObjectStore store, BackupLayout child, Encryption encryption) {
     try {
-      return needsParent(
-          child,
-          new BackupCatalog(store).readCheckpoint(child),
-          StoredWindow.readWindow(store, child).map(StoredWindow::window));
+      Checkpoint checkpoint = new BackupCatalog(store).readCheckpoint(child);
+      Optional<StoredWindow> stored = StoredWindow.readWindow(store, child, encryption);
+      boolean isDeleted =
+          stored.filter(found -> found.isTrusted() && found.window().getIsDeleted()).isPresent();
+      // Nothing in clear outweighs a base that storage still has.
+      return needsParent(child, checkpoint, stored.map(StoredWindow::window))
+          || (!isDeleted && findInheritedBase(store, child, encryption).isPresent());
     } catch (DamagedBackupException _) {
       return true;
     }
@@ -125,6 +144,32 @@ public final class Descendants {
       return catalog.readCheckpoint(layout).task().parent();
     } catch (DamagedBackupException _) {
       return Optional.empty(); // See describeUnknownChildren.
+    }
+  }
+
+  /** Returns a manifest of {@code child} that the keyset authenticates and that has no files. */
+  private static Optional<StoredManifest> findInheritedBase(
+      ObjectStore store, BackupLayout child, Encryption encryption) {
+    if (!encryption.isEnabled()) {
+      return Optional.empty();
+    }
+    String root = child.getSnapshotRootDirectory();
+    return store.listDirectories(root).stream()
+        .flatMap(directory -> StoredDirectory.listByPrefix(store, root + directory + "/manifest"))
+        .flatMap(object -> findManifest(store, child, encryption, object.name()).stream())
+        .filter(manifest -> !manifest.hasFiles())
+        .findFirst();
+  }
+
+  private static Optional<StoredManifest> findManifest(
+      ObjectStore store, BackupLayout layout, Encryption encryption, String name) {
+    try {
+      FileFooter footer = BlockFileReader.download(store, name, encryption).getFooter();
+      return footer.hasManifest() && footer.getIncarnation().equals(layout.incarnation().value())
+          ? Optional.of(new StoredManifest(store, layout, encryption, footer.getManifest()))
+          : Optional.empty();
+    } catch (DamagedObjectException | KeysetException _) {
+      return Optional.empty(); // An unrelated incarnation can have another keyset, or none.
     }
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.storage.ObjectStore;
 import java.util.HashSet;
 import java.util.List;
@@ -26,9 +27,19 @@ import java.util.stream.Collectors;
  * candidate, if each child {@linkplain BackupSummary#supersedes supersedes} its parent.
  *
  * @param requested the operator's choice, if any
+ * @param encryption keeps an edited window from hiding an incarnation
  */
 public record IncarnationSelector(
-    ObjectStore store, String storageUrl, TaskName task, Optional<IncarnationId> requested) {
+    ObjectStore store,
+    String storageUrl,
+    TaskName task,
+    Optional<IncarnationId> requested,
+    Encryption encryption) {
+
+  public IncarnationSelector(
+      ObjectStore store, String storageUrl, TaskName task, Optional<IncarnationId> requested) {
+    this(store, storageUrl, task, requested, Encryption.NONE);
+  }
 
   /** As {@link #selectForPeriod}, for {@code timestamp}, or for all times if that is empty. */
   public BackupLayout selectForTime(OptionalLong timestamp) {
@@ -169,7 +180,8 @@ public record IncarnationSelector(
     if (choice.filter(layouts::contains).isPresent()) {
       return choice.get();
     }
-    List<BackupSummary> all = layouts.stream().map(catalog::summarizeBackup).toList();
+    List<BackupSummary> all =
+        layouts.stream().map(layout -> catalog.summarizeBackup(layout, encryption)).toList();
     Predicate<BackupSummary> isCandidate =
         createFilter.apply(all).or(summary -> summary.damage() != null);
     List<BackupSummary> candidates =

@@ -2,6 +2,9 @@ package io.tidemark.catalog;
 
 import com.google.common.primitives.Longs;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
 import java.util.ArrayList;
@@ -32,25 +35,40 @@ public record StoredDirectory(String name, Kind kind, long afterTs, long untilTs
 
   /** Lists the directories of {@code backup}, and omits foreign ones. */
   public static List<StoredDirectory> listDirectories(Backup backup) {
+    return listAllDirectories(backup).stream()
+        .filter(directory -> directory.isSinceStart(backup))
+        .toList();
+  }
+
+  /** Also lists those before the start time, which an edit of the checkpoint can raise. */
+  static List<StoredDirectory> listAllDirectories(Backup backup) {
     BackupLayout layout = backup.layout();
     return Stream.of(layout.getSnapshotRootDirectory(), layout.getCompactedRootDirectory())
         .flatMap(
             parent ->
                 backup.store().listDirectories(parent).stream().map(name -> parent + name + "/"))
-        .flatMap(name -> parseName(backup, name).stream())
+        .flatMap(name -> parseName(layout, name).stream())
         .toList();
   }
 
   /** Returns empty unless {@code name} can be a snapshot or compacted log of {@code backup}. */
   public static Optional<StoredDirectory> parseName(Backup backup, String name) {
-    Matcher matcher = RELATIVE_NAME.matcher(backup.layout().toRelativeName(name));
+    return parseName(backup.layout(), name).filter(directory -> directory.isSinceStart(backup));
+  }
+
+  private boolean isSinceStart(Backup backup) {
+    return afterTs >= backup.checkpoint().task().startTs();
+  }
+
+  private static Optional<StoredDirectory> parseName(BackupLayout layout, String name) {
+    Matcher matcher = RELATIVE_NAME.matcher(layout.toRelativeName(name));
     if (!matcher.matches()) {
       return Optional.empty();
     }
     Kind kind = matcher.group("snapshot") == null ? Kind.COMPACTED_LOG : Kind.SNAPSHOT;
     Long afterTs = Longs.tryParse(matcher.group(kind == Kind.SNAPSHOT ? "snapshot" : "after"));
     Long untilTs = Longs.tryParse(matcher.group(kind == Kind.SNAPSHOT ? "snapshot" : "until"));
-    return afterTs == null || untilTs == null || afterTs < backup.checkpoint().task().startTs()
+    return afterTs == null || untilTs == null
         ? Optional.empty()
         : Optional.of(new StoredDirectory(name, kind, afterTs, untilTs));
   }
@@ -58,6 +76,15 @@ public record StoredDirectory(String name, Kind kind, long afterTs, long untilTs
   /** Returns the directory of a manifest, which also holds every file that the manifest names. */
   public static String getDirectoryName(String manifestName) {
     return manifestName.substring(0, manifestName.lastIndexOf('/') + 1);
+  }
+
+  /** Lists the directories of the snapshots and logs that {@code window} uses. */
+  public static List<String> listNamedDirectories(Window window) {
+    return Stream.concat(
+            window.getSnapshotsList().stream().map(SnapshotEntry::getManifestName),
+            window.getCompactedLogsList().stream().map(CompactedLogEntry::getManifestName))
+        .map(StoredDirectory::getDirectoryName)
+        .toList();
   }
 
   /** Lists the manifests. Concurrent builders of a snapshot each store their own. */

@@ -1,61 +1,30 @@
 package io.tidemark.catalog;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
-import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
+import io.tidemark.catalog.ManifestSearch.Candidate;
 import io.tidemark.catalog.StoredDirectory.Kind;
 import io.tidemark.storage.ObjectStore;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A window rebuilt from the manifests in storage. A manifest is written after its files and deleted
- * before them, so each one stands for a finished snapshot or log. Readers prove what they read, so
- * a rebuilt window can fail a restore but cannot make it wrong.
+ * A window rebuilt from the manifests in storage. Readers prove what they read, so a rebuilt window
+ * can fail a restore but cannot make it wrong.
  *
  * @param backup has the rebuilt window, which is not stored
  * @param problems the missing files and the gaps of that window
  */
 public record WindowRepair(Backup backup, List<String> problems) {
-  /** A snapshot or log with an intact manifest, and what is wrong with its files. */
-  private record Candidate<T>(T entry, Optional<String> problem) {}
-
-  /** Logs in time order that do not overlap, with the lengths of the intact ones and of all. */
-  private record Chain(
-      @Nullable Chain previous, Candidate<CompactedLogEntry> log, long intactLength, long length) {
-    static final Comparator<Chain> BY_COVERAGE =
-        Comparator.comparingLong(Chain::intactLength).thenComparingLong(Chain::length);
-
-    static Chain appendLog(@Nullable Chain previous, Candidate<CompactedLogEntry> log) {
-      long length = log.entry().getUntilTs() - log.entry().getAfterTs();
-      return new Chain(
-          previous,
-          log,
-          (previous == null ? 0 : previous.intactLength) + (log.problem().isEmpty() ? length : 0),
-          (previous == null ? 0 : previous.length) + length);
-    }
-  }
-
   /**
    * Rebuilds the window of a published incarnation, without reading the stored one.
    *
@@ -64,23 +33,20 @@ public record WindowRepair(Backup backup, List<String> problems) {
   public static WindowRepair rebuildWindow(
       ObjectStore store, BackupLayout layout, Encryption encryption) {
     Backup initial = BackupLoader.openWithInitialWindow(store, layout, encryption);
-    List<StoredDirectory> directories = StoredDirectory.listDirectories(initial);
-    List<Candidate<SnapshotEntry>> snapshots =
-        inspectDirectories(directories, Kind.SNAPSHOT, stored -> inspectSnapshot(initial, stored));
+    List<StoredDirectory> directories = StoredDirectory.listAllDirectories(initial);
+    List<Candidate<SnapshotEntry>> snapshots = ManifestSearch.findSnapshots(initial, directories);
     if (snapshots.isEmpty()) {
       throw new DamagedBackupException(
           "no snapshot in %s has an intact manifest".formatted(layout.getSnapshotRootDirectory()));
     }
     List<Candidate<CompactedLogEntry>> logs =
-        selectLogs(
-            inspectDirectories(
-                directories, Kind.COMPACTED_LOG, stored -> inspectLog(initial, stored)));
+        ManifestSearch.selectLogs(ManifestSearch.findLogs(initial, directories), _ -> false);
     Window window =
         Window.newBuilder()
             .setEarliestTs(snapshots.getFirst().entry().getSnapshotTs())
             .addAllSnapshots(Lists.transform(snapshots, Candidate::entry))
             .addAllCompactedLogs(Lists.transform(logs, Candidate::entry))
-            .addAllPins(Descendants.listNeededPins(store, layout))
+            .addAllPins(Descendants.listNeededPins(store, layout, encryption))
             .build();
     return new WindowRepair(
         // The checkpoint is read again, because a window never extends past it.
@@ -165,111 +131,13 @@ public record WindowRepair(Backup backup, List<String> problems) {
   private static boolean hasLostItsSegments(Backup backup, StoredDirectory log) {
     ObjectStore store = backup.store();
     try {
-      String lastSegment = backup.readReplayState(createLogEntry(log)).getLastSegment();
+      String lastSegment =
+          backup.readReplayState(ManifestSearch.createLogEntry(log)).getLastSegment();
       return !lastSegment.isEmpty() && store.getRange(lastSegment, 0, 1).isEmpty();
     } catch (DamagedObjectException | KeysetException _) {
       // The log is unfinished, or the caller only summarizes an encrypted backup.
       return store.containsObject(getDeletionMarkerName(log.name()))
           || store.listObjects(backup.layout().getLogDirectory()).findAny().isEmpty();
-    }
-  }
-
-  /** Returns the candidates of {@code kind}, in order of their end times. */
-  private static <T> List<Candidate<T>> inspectDirectories(
-      List<StoredDirectory> directories,
-      Kind kind,
-      Function<StoredDirectory, Optional<Candidate<T>>> inspect) {
-    return directories.stream()
-        .filter(directory -> directory.kind() == kind)
-        .sorted(Comparator.comparingLong(StoredDirectory::untilTs))
-        .gather(Gatherers.mapConcurrent(BackupCatalog.LISTING_CONCURRENCY, inspect))
-        .flatMap(Optional::stream)
-        .toList();
-  }
-
-  private static Optional<Candidate<SnapshotEntry>> inspectSnapshot(
-      Backup backup, StoredDirectory directory) {
-    return directory
-        .listManifests(backup.store())
-        .map(
-            manifest ->
-                SnapshotEntry.newBuilder()
-                    .setSnapshotTs(directory.untilTs())
-                    .setManifestName(manifest.name())
-                    .build())
-        .filter(entry -> findDamage(() -> backup.readSnapshotManifest(entry)).isEmpty())
-        .map(
-            entry ->
-                entry.getSnapshotTs() == backup.checkpoint().task().startTs()
-                    ? entry
-                    : entry.toBuilder()
-                        .setManifestFileId(readFileId(backup, entry.getManifestName()))
-                        .build())
-        .map(
-            entry ->
-                new Candidate<>(entry, findDamage(() -> Inventory.checkSnapshot(backup, entry))))
-        .min(Comparator.comparing(candidate -> candidate.problem().isPresent()));
-  }
-
-  private static Optional<Candidate<CompactedLogEntry>> inspectLog(
-      Backup backup, StoredDirectory directory) {
-    return directory
-        .listManifests(backup.store())
-        .map(
-            manifest ->
-                createLogEntry(directory).toBuilder().setManifestName(manifest.name()).build())
-        // A rebuilt log has the longer name, and its predecessor can have a damaged block.
-        .sorted(Comparator.comparing(CompactedLogEntry::getManifestName).reversed())
-        .filter(entry -> findDamage(() -> backup.readCompactedManifest(entry)).isEmpty())
-        .map(
-            entry ->
-                entry.toBuilder()
-                    .setManifestFileId(readFileId(backup, entry.getManifestName()))
-                    .setSizeBytes(
-                        Usage.sumStoredBytes(backup.readCompactedManifest(entry).getFilesList()))
-                    .build())
-        .map(entry -> new Candidate<>(entry, findDamage(() -> Inventory.checkLog(backup, entry))))
-        .min(Comparator.comparing(candidate -> candidate.problem().isPresent()));
-  }
-
-  private static long readFileId(Backup backup, String name) {
-    return BlockFileReader.download(backup.store(), name, backup.encryption())
-        .getMetadata()
-        .fileId();
-  }
-
-  private static CompactedLogEntry createLogEntry(StoredDirectory directory) {
-    return CompactedLogEntry.newBuilder()
-        .setAfterTs(directory.afterTs())
-        .setUntilTs(directory.untilTs())
-        .setManifestName(directory.name() + "manifest")
-        .build();
-  }
-
-  /** Concurrent runs leave overlapping logs. Selects those that cover the most time. */
-  private static List<Candidate<CompactedLogEntry>> selectLogs(
-      List<Candidate<CompactedLogEntry>> logsByUntilTs) {
-    NavigableMap<Long, Chain> bestChainByEndTs = new TreeMap<>();
-    Chain best = null;
-    for (Candidate<CompactedLogEntry> log : logsByUntilTs) {
-      Map.Entry<Long, Chain> previous = bestChainByEndTs.floorEntry(log.entry().getAfterTs());
-      Chain chain = Chain.appendLog(previous == null ? null : previous.getValue(), log);
-      best = best == null ? chain : Comparators.max(best, chain, Chain.BY_COVERAGE);
-      bestChainByEndTs.put(log.entry().getUntilTs(), best);
-    }
-    List<Candidate<CompactedLogEntry>> selected = new ArrayList<>();
-    for (Chain chain = best; chain != null; chain = chain.previous()) {
-      selected.add(chain.log());
-    }
-    return selected.reversed();
-  }
-
-  private static Optional<String> findDamage(Runnable read) {
-    try {
-      read.run();
-      return Optional.empty();
-    } catch (DamagedObjectException e) {
-      return Optional.of(requireNonNull(e.getMessage()));
     }
   }
 }

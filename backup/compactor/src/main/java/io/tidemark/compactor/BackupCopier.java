@@ -7,8 +7,9 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
+import io.tidemark.archive.StateObject.Version;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
@@ -17,11 +18,11 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.archive.window.VerificationPosition;
+import io.tidemark.archive.window.WindowContents;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.Usage;
@@ -33,7 +34,6 @@ import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.verify.BackupVerifier;
 import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.storage.ObjectStore;
-import io.tidemark.storage.StoredObject;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -81,9 +81,9 @@ public record BackupCopier(
       UnaryOperator<Backup> selectView,
       AtomicReference<Usage> copied) {
     // Read before the source, so that a lower checkpoint there is never the effect of a race.
-    StoredObject stored =
-        destination
-            .getObject(layout.getCheckpointName())
+    Version<Checkpoint> stored =
+        new CheckpointStore(destination, layout)
+            .findVersion()
             .orElseGet(() -> createCopy(Backup.open(sourceStore, layout, encryption)));
     if (!destination.containsObject(layout.getCopyMarkerName())) {
       throw new InvalidInputException(
@@ -163,7 +163,7 @@ public record BackupCopier(
 
   /** As {@link #maintainCopy} after that has succeeded. Its probe leaves a delete marker. */
   public void repeatMaintenance(BackupLayout layout, Encryption encryption) {
-    Backup copy = Backup.open(destination, layout, encryption);
+    Backup copy = BackupWrites.authenticateWindow(Backup.open(destination, layout, encryption));
     // Between a round's two writes, retention could pass the checkpoint.
     if (copy.getCompactedTs() <= copy.getCheckpointTs()) {
       MaintenanceSchedule limited =
@@ -173,30 +173,34 @@ public record BackupCopier(
   }
 
   /** Readers report a copy with an unpublished checkpoint as incomplete. */
-  private StoredObject createCopy(Backup source) {
+  private Version<Checkpoint> createCopy(Backup source) {
     BackupLayout layout = source.layout();
     if (destination.containsObject(layout.getWindowName())) {
       throw new DamagedObjectException(layout.getCheckpointName(), "is missing in the destination");
+    }
+    if (source.encryption().isEnabled() && destination.getUrl().equals(source.store().getUrl())) {
+      // Only the URL tells the window of a copy from that of its source.
+      throw new InvalidInputException(
+          "the copy of an encrypted backup needs another bucket name or prefix than its source, even at another endpoint; choose another --destination");
     }
     if (source.dependsOnParent()) {
       checkBaseIsUnexpired(source);
     }
     destination.putImmutable(layout.getCopyMarkerName(), MARKER_CONTENT);
-    new CheckpointStore(destination, layout).createCheckpoint(source.checkpoint().task());
-    return destination.getObject(layout.getCheckpointName()).orElseThrow();
+    var checkpointStore = new CheckpointStore(destination, layout);
+    checkpointStore.createCheckpoint(source.checkpoint().task());
+    return checkpointStore.findVersion().orElseThrow();
   }
 
-  private Backup extendCopy(Backup source, StoredObject stored, AtomicReference<Usage> copied) {
+  private Backup extendCopy(
+      Backup source, Version<Checkpoint> stored, AtomicReference<Usage> copied) {
     BackupLayout layout = source.layout();
-    Checkpoint previous =
-        CheckpointCodec.decodeCheckpoint(layout.getCheckpointName(), stored.content());
+    Checkpoint previous = stored.value();
     Checkpoint next = CopyTransitions.advanceCheckpoint(previous, source.checkpoint(), retention);
     source.encryption().findKeyset().ifPresent(keyset -> copyKeyRecord(source, keyset));
     Optional<Window> current = readAlignedWindow(source, previous);
     Window window =
-        current
-            .map(base -> CopyTransitions.extendWindow(base, source.window()))
-            .orElseGet(() -> CopyTransitions.createWindow(source.window()));
+        current.map(base -> extendWindow(base, source)).orElseGet(() -> createWindow(source));
     CopyTransitions.checkContinuity(window, source.window());
     if (current.isEmpty() && source.dependsOnParent()) {
       copyAncestors(source, copied);
@@ -210,24 +214,37 @@ public record BackupCopier(
       publishWindow(staged);
     }
     objects.copyAuditLog();
-    if (!next.equals(previous)) {
-      publishCheckpoint(layout, next, stored.etag());
-    }
+    new CheckpointStore(destination, layout).replaceVersion(stored, next);
     return BackupWrites.reopenBackup(staged);
+  }
+
+  /**
+   * Only a new copy inherits the retention. If a later round did, the removal of a tag would
+   * replace the copy's own retention with a shorter one.
+   */
+  private Window createWindow(Backup source) {
+    Window.Builder window = CopyTransitions.createWindow(source.window()).toBuilder();
+    Retentions.findAuthenticatedMillis(source).ifPresent(window::setRetentionMillis);
+    return recordRetention(window.build(), source.encryption());
+  }
+
+  private Window extendWindow(Window copy, Backup source) {
+    return recordRetention(
+        CopyTransitions.extendWindow(copy, source.window()), source.encryption());
+  }
+
+  private Window recordRetention(Window window, Encryption encryption) {
+    return retention.isPresent() && encryption.isEnabled()
+        ? WindowContents.setRetention(window, retention)
+        : window;
   }
 
   /** The copy encrypts the logs that it compacts itself, so it has to follow a key rotation. */
   private void copyKeyRecord(Backup source, Keyset keyset) {
     BackupLayout layout = source.layout();
-    var sealed = new SealedRetention(destination, layout, keyset);
     try {
       new KeyRecordStore(destination, layout)
           .copyKeys(new KeyRecordStore(source.store(), layout), keyset);
-      if (retention.isPresent()) {
-        sealed.writeRetention(retention);
-      } else {
-        sealed.copyRetention(new SealedRetention(source.store(), layout, keyset));
-      }
     } catch (DamagedObjectException | InvalidInputException | KeysetException e) {
       // No restore reads the record, and most rounds encrypt nothing.
       logger.warn("The copy keeps its key record: {}", e.getMessage());
@@ -240,8 +257,7 @@ public record BackupCopier(
    */
   private Optional<Window> readAlignedWindow(Backup source, Checkpoint previous) {
     BackupLayout layout = source.layout();
-    Optional<Window> window =
-        StoredWindow.readWindow(destination, layout).map(StoredWindow::window);
+    Optional<Window> window = readCopyWindow(source).map(stored -> stored.value().window());
     if (window.filter(Window::getIsDeleted).isPresent()) {
       throw new InvalidInputException(
           "the copy of incarnation %s has been deleted; choose another --destination"
@@ -266,6 +282,32 @@ public record BackupCopier(
         .map(untilTs -> schedule.maintainer().compactLog(copy, untilTs).window())
         .or(() -> copyLogSuffix(source, copy))
         .or(() -> window);
+  }
+
+  /** Reads the copy's window, after rebuilding it if the keyset does not authenticate it. */
+  private Optional<Version<StoredWindow>> readCopyWindow(Backup source) {
+    BackupLayout layout = source.layout();
+    StateObject<StoredWindow> object =
+        StoredWindow.openObject(destination, layout, source.encryption());
+    Optional<Version<StoredWindow>> stored = object.readVersion();
+    if (stored.isEmpty() || stored.get().value().isTrusted()) {
+      return stored;
+    }
+    // After a killed first round, the copy has no published checkpoint of its own.
+    BackupWrites.applyTransition(
+        new Backup(
+            destination,
+            layout,
+            source.encryption(),
+            source.checkpoint(),
+            stored.get().value().window()),
+        UnaryOperator.identity());
+    return Optional.of(
+        object
+            .readVersion()
+            .filter(version -> version.value().isTrusted())
+            .orElseThrow(
+                () -> new UnavailableException("the copy's window was changed concurrently")));
   }
 
   /** Takes the rest of a log from the source's files, if the source has deleted its segments. */
@@ -348,27 +390,14 @@ public record BackupCopier(
 
   /** The copy's maintenance may have changed the window during the round. */
   private void publishWindow(Backup staged) {
-    Optional<StoredWindow> stored = StoredWindow.readWindow(destination, staged.layout());
-    Optional<Window> current = stored.map(StoredWindow::window);
-    Window next =
-        current
-            .map(window -> CopyTransitions.extendWindow(window, staged.window()))
-            // An interrupted first round can have stored objects that the source has since expired.
-            .orElseGet(
-                () ->
-                    new ExpirySeal(staged).sealExpiredTs(staged.window(), staged.getEarliestTs()));
+    Optional<Version<StoredWindow>> stored = readCopyWindow(staged);
+    Optional<Window> current = stored.map(version -> version.value().window());
+    Window next = current.map(window -> extendWindow(window, staged)).orElse(staged.window());
     if (CopyTransitions.getCompactedTs(next) < staged.getCompactedTs()) {
       throw new UnavailableException("the copy's window was changed concurrently");
     }
     if (!current.equals(Optional.of(next))) {
-      BackupWrites.writeWindow(staged, next, stored.map(StoredWindow::etag));
+      BackupWrites.writeWindow(staged, next, stored.map(Version::etag));
     }
-  }
-
-  private void publishCheckpoint(BackupLayout layout, Checkpoint next, String expectedEtag) {
-    String name = layout.getCheckpointName();
-    BackupWrites.checkAccepted(
-        name,
-        destination.replaceObject(name, CheckpointCodec.encodeCheckpoint(next), expectedEtag));
   }
 }

@@ -7,12 +7,13 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.window.WindowContents;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
+import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.Usage;
 import io.tidemark.catalog.window.BackupWrites;
@@ -101,22 +102,22 @@ public final class BackupMaintainer {
   }
 
   public TruncationPlan planTruncation(Backup backup, long beforeTs) {
-    return planTruncation(backup, beforeTs, /* acceptsUnsealedRetention= */ false);
+    return planTruncation(backup, beforeTs, Optional.empty());
   }
 
   /**
    * Describes the truncation of the times before {@code beforeTs}. It only reads.
    *
-   * @param acceptsUnsealedRetention whether the checkpoint alone decides if an encrypted backup has
-   *     no sealed retention
+   * @param assumedRetention the operator's statement, for an encrypted backup whose keyset
+   *     authenticates no retention
    * @throws InvalidInputException if it would pass the checkpoint or cut into the task's retention
    */
   public TruncationPlan planTruncation(
-      Backup backup, long beforeTs, boolean acceptsUnsealedRetention) {
+      Backup backup, long beforeTs, Optional<Duration> assumedRetention) {
     long earliestTs = Math.max(beforeTs, backup.getEarliestTs());
     backup.checkTimestamp(earliestTs);
-    if (expiresHistory(backup, beforeTs)) {
-      checkRetention(backup, beforeTs, acceptsUnsealedRetention, "this machine's clock", clock);
+    if (beforeTs > backup.getEarliestTs()) {
+      checkRetention(backup, beforeTs, assumedRetention, "this machine's clock", clock);
     }
     WindowTransitions.checkUnpinned(backup.window().getPinsList(), beforeTs);
     boolean buildsSnapshot =
@@ -130,26 +131,24 @@ public final class BackupMaintainer {
   }
 
   public Backup truncateWindow(Backup backup, long beforeTs) {
-    return truncateWindow(backup, beforeTs, /* acceptsUnsealedRetention= */ false);
+    return truncateWindow(backup, beforeTs, Optional.empty());
   }
 
   /**
    * Carries out {@link #planTruncation}, if the storage's clock agrees that the retention allows
    * it. {@link #collectGarbage} later deletes what it retires.
    */
-  public Backup truncateWindow(Backup backup, long beforeTs, boolean acceptsUnsealedRetention) {
-    if (backup.checkpoint().task().encrypted()) {
-      // Throws for an absent or wrong keyset, which can neither read nor write a sealed value.
-      var _ = backup.readTaskRanges();
-    }
-    TruncationPlan plan = planTruncation(backup, beforeTs, acceptsUnsealedRetention);
-    WindowTransitions.checkUnpinned(Pins.listNeededPins(backup.store(), backup.layout()), beforeTs);
-    boolean expiresHistory = expiresHistory(backup, beforeTs);
+  public Backup truncateWindow(Backup opened, long beforeTs, Optional<Duration> assumedRetention) {
+    Backup backup = BackupWrites.authenticateWindow(opened);
+    TruncationPlan plan = planTruncation(backup, beforeTs, assumedRetention);
+    WindowTransitions.checkUnpinned(
+        Pins.listNeededPins(backup.store(), backup.layout(), backup.encryption()), beforeTs);
+    boolean expiresHistory = beforeTs > backup.getEarliestTs();
     if (expiresHistory) {
       checkRetention(
           backup,
           beforeTs,
-          acceptsUnsealedRetention,
+          assumedRetention,
           "the storage's clock",
           () -> StorageClock.readTime(backup));
     }
@@ -160,7 +159,7 @@ public final class BackupMaintainer {
     // A snapshot can take hours, and 'task update' may have changed the retention meanwhile.
     return result.getEarliestTs() < plan.earliestTs()
             && !hasSameRetention(backup, result.checkpoint())
-        ? truncateWindow(result, beforeTs, acceptsUnsealedRetention)
+        ? truncateWindow(result, beforeTs, assumedRetention)
         : result;
   }
 
@@ -169,7 +168,7 @@ public final class BackupMaintainer {
   public Usage collectGarbage(Backup backup) {
     Usage retired =
         deleteExpiredObjects(startGracePeriods(retireAbandonedDirectories(backup)), _ -> true);
-    Pins.releasePin(backup.store(), backup.checkpoint().task());
+    Pins.releasePin(backup.store(), backup.checkpoint().task(), backup.encryption());
     return retired.plus(deleteSurplusObjects(BackupWrites.reopenBackup(backup), Long.MIN_VALUE));
   }
 
@@ -191,9 +190,7 @@ public final class BackupMaintainer {
     return BackupWrites.updateWindow(
         backup,
         window -> {
-          Window next =
-              new ExpirySeal(backup)
-                  .sealExpiredTs(WindowTransitions.raiseEarliestTs(window, earliestTs), earliestTs);
+          Window next = WindowTransitions.raiseEarliestTs(window, earliestTs);
           // No write is conditional on both objects, so this read directly precedes the write.
           return next.equals(window)
                   || hasSameRetention(
@@ -240,7 +237,7 @@ public final class BackupMaintainer {
         current -> {
           List<StoredDirectory> directories = StoredDirectory.listDirectories(current);
           Set<String> names = Set.copyOf(Lists.transform(directories, StoredDirectory::name));
-          for (String name : WindowTransitions.listNamedDirectories(current.window())) {
+          for (String name : StoredDirectory.listNamedDirectories(current.window())) {
             if (!names.contains(name)) {
               throw new DamagedObjectException(name, "is missing");
             }
@@ -273,7 +270,8 @@ public final class BackupMaintainer {
   Usage deleteExpiredObjects(Backup backup, Predicate<Retirement> isSelected) {
     // A concurrent run may delete a manifest that this one reads.
     return backup.readWithCurrentWindow(
-        current -> {
+        opened -> {
+          Backup current = BackupWrites.authenticateWindow(opened);
           List<Retirement> expired =
               listExpiredRetirements(current).stream().filter(isSelected).toList();
           Usage deleted =
@@ -290,26 +288,22 @@ public final class BackupMaintainer {
   @CanIgnoreReturnValue
   Usage deleteSurplusObjects(Backup backup, long fromTs) {
     return backup.readWithCurrentWindow(
-        current ->
-            Usage.sumAll(
-                current.window().getSnapshotsList().stream()
-                    .filter(snapshot -> snapshot.getSnapshotTs() >= fromTs)
-                    .map(new ObjectGarbageCollector(current, operations)::deleteSurplusObjects)));
-  }
-
-  /** Returns whether a truncation gives up a time, or confirms an expiry that is not sealed. */
-  private static boolean expiresHistory(Backup backup, long beforeTs) {
-    return beforeTs > backup.getEarliestTs()
-        || new ExpirySeal(backup).findUnsealedExpiry().isPresent();
+        opened -> {
+          Backup current = BackupWrites.authenticateWindow(opened);
+          return Usage.sumAll(
+              current.window().getSnapshotsList().stream()
+                  .filter(snapshot -> snapshot.getSnapshotTs() >= fromTs)
+                  .map(new ObjectGarbageCollector(current, operations)::deleteSurplusObjects));
+        });
   }
 
   private void checkRetention(
       Backup backup,
       long beforeTs,
-      boolean acceptsUnsealedRetention,
+      Optional<Duration> assumedRetention,
       String clockName,
       InstantSource referenceClock) {
-    Optional<Duration> retention = readRetention(backup, acceptsUnsealedRetention);
+    Optional<Duration> retention = readRetention(backup, assumedRetention);
     if (retention.isEmpty()) {
       return;
     }
@@ -349,28 +343,24 @@ public final class BackupMaintainer {
   }
 
   /** Returns the longer of the cleartext retention and the one that the keyset authenticates. */
-  private static Optional<Duration> readRetention(Backup backup, boolean acceptsUnsealedRetention) {
+  private static Optional<Duration> readRetention(
+      Backup backup, Optional<Duration> assumedRetention) {
     Optional<Duration> stated = backup.checkpoint().task().retention();
-    Optional<Long> sealedMillis =
-        backup
-            .encryption()
-            .findKeyset()
-            .flatMap(
-                keyset ->
-                    new SealedRetention(backup.store(), backup.layout(), keyset).readMillis());
-    if (sealedMillis.isEmpty() && backup.encryption().isEnabled() && !acceptsUnsealedRetention) {
+    Optional<Long> authenticatedMillis = Retentions.findAuthenticatedMillis(backup);
+    if (authenticatedMillis.isEmpty()
+        && backup.encryption().isEnabled()
+        && assumedRetention.isEmpty()) {
       throw new InvalidInputException(
-          "cannot truncate: %s has no retention that the keyset authenticates, because it was lost or edited, or a release before 0.6.0 wrote it. Seal one with 'tidemark task update --retention', or for a copy with 'tidemark backup copy --retention'. The cleartext checkpoint states %s; if that is right, you can instead add --accept-unsealed-retention"
+          "cannot truncate: the keyset authenticates no retention of incarnation %s, because the backup was moved, its window was repaired or edited, or a release before 0.6.0 wrote it. The cleartext checkpoint states %s; state the true one with --retention, which is 0s for none"
               .formatted(
-                  backup.layout().getKeyRecordName(),
+                  backup.layout().incarnation(),
                   stated.map(Durations::formatDuration).orElse("no retention")));
     }
-    return Stream.concat(
-            stated.stream(),
-            sealedMillis
-                .filter(millis -> millis != SealedRetention.UNLIMITED_MILLIS)
-                .map(Duration::ofMillis)
-                .stream())
+    return Stream.of(
+            stated,
+            authenticatedMillis.flatMap(WindowContents::toRetention),
+            assumedRetention.filter(Duration::isPositive))
+        .flatMap(Optional::stream)
         .max(Comparator.naturalOrder());
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.compactor;
 
-import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -76,8 +75,7 @@ public final class CompactorServer implements ElectionListener {
     maintainedTasks = TaskRegistry.of(metadata).getMaintainedTasks();
     schedule =
         new MaintenanceSchedule(
-                new BackupMaintainer(config, resources), config, InstantSource.system())
-            .withMonotonicClock(Ticker.systemTicker());
+            new BackupMaintainer(config, resources), config, InstantSource.system());
     pollInterval =
         Comparators.min(
             config.compactionInterval().dividedBy(POLLS_PER_COMPACTION_INTERVAL),

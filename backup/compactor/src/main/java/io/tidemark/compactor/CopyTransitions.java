@@ -28,7 +28,6 @@ final class CopyTransitions {
         .addAllSnapshots(source.getSnapshotsList())
         .addAllCompactedLogs(source.getCompactedLogsList())
         .setFlushIntervalMillis(source.getFlushIntervalMillis())
-        .addAllClockSteps(source.getClockStepsList())
         .build();
   }
 
@@ -45,8 +44,7 @@ final class CopyTransitions {
         next = WindowTransitions.addSnapshot(next, snapshot);
       }
     }
-    return WindowTransitions.recordTiming(
-        next, source.getFlushIntervalMillis(), source.getClockStepsList());
+    return WindowTransitions.setFlushInterval(next, source.getFlushIntervalMillis());
   }
 
   /**

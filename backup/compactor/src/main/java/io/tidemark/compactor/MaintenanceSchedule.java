@@ -1,19 +1,19 @@
 package io.tidemark.compactor;
 
-import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
-import io.tidemark.archive.keys.SealedRetention;
-import io.tidemark.archive.proto.ClockStep;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.window.WindowContents;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.catalog.window.Pins;
 import io.tidemark.catalog.window.WindowTransitions;
@@ -32,7 +32,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * step returns the resulting backup, and may run concurrently with the others.
  *
  * @param flushInterval the task's, or zero if it is unknown
- * @param minRetention overrides a shorter retention of the checkpoint; empty to keep everything
- * @param clockSteps returns the forward steps of {@code clock} that this process has seen
+ * @param minRetention overrides a shorter retention of the checkpoint; empty to keep everything,
+ *     and zero if none is known
  * @param catchUpTimes when each incarnation was last compacted up to its checkpoint, by {@code
  *     clock}
  */
@@ -53,7 +52,6 @@ public record MaintenanceSchedule(
     InstantSource clock,
     Duration flushInterval,
     Optional<Duration> minRetention,
-    Supplier<List<ClockStep>> clockSteps,
     Map<IncarnationId, Instant> catchUpTimes) {
   private static final Logger logger = LoggerFactory.getLogger(MaintenanceSchedule.class);
 
@@ -68,18 +66,17 @@ public record MaintenanceSchedule(
         clock,
         Duration.ZERO,
         Optional.of(Duration.ZERO),
-        List::of,
         new ConcurrentHashMap<>());
   }
 
   MaintenanceSchedule withFlushInterval(Duration newFlushInterval) {
     return new MaintenanceSchedule(
-        maintainer, config, clock, newFlushInterval, minRetention, clockSteps, catchUpTimes);
+        maintainer, config, clock, newFlushInterval, minRetention, catchUpTimes);
   }
 
   MaintenanceSchedule withMinRetention(Optional<Duration> newMinRetention) {
     return new MaintenanceSchedule(
-        maintainer, config, clock, flushInterval, newMinRetention, clockSteps, catchUpTimes);
+        maintainer, config, clock, flushInterval, newMinRetention, catchUpTimes);
   }
 
   /**
@@ -91,19 +88,6 @@ public record MaintenanceSchedule(
             spec.findKeysetFile().isPresent()
                 ? Optional.ofNullable(spec.retention())
                 : Optional.of(Duration.ZERO));
-  }
-
-  /** Returns a schedule that compares {@code clock} with {@code ticker} from now on. */
-  MaintenanceSchedule withMonotonicClock(Ticker ticker) {
-    var detector = new ClockStepDetector(clock, ticker);
-    return new MaintenanceSchedule(
-        maintainer,
-        config,
-        clock,
-        flushInterval,
-        minRetention,
-        detector::detectSteps,
-        catchUpTimes);
   }
 
   /** Returns whether a compaction interval with a publish has passed since the compacted time. */
@@ -125,25 +109,52 @@ public record MaintenanceSchedule(
   }
 
   /** Adds one compacted log if it is due, and then applies the task's retention. */
-  public Backup runLogStep(Backup backup) {
+  public Backup runLogStep(Backup opened) {
+    Backup backup = recordRetention(authenticateWindows(opened));
     if (!isCompactionDue(backup)) {
-      return applyRetention(recordTiming(backup));
+      return applyRetention(recordFlushInterval(backup));
     }
     Instant startTime = clock.instant();
     Backup compacted = maintainer.compactNextSpan(backup);
     if (compacted.getCompactedTs() >= backup.getCheckpointTs()) {
       catchUpTimes.put(backup.layout().incarnation(), startTime);
     }
-    return applyRetention(recordTiming(compacted));
+    return applyRetention(recordFlushInterval(compacted));
   }
 
-  /** Stores what only a compactor knows, for its successors, truncations and copies. */
-  private Backup recordTiming(Backup backup) {
-    List<ClockStep> steps = clockSteps.get();
+  /** Tags the window of release 0.6.0, and with it those of the ancestors that it reads. */
+  private static Backup authenticateWindows(Backup backup) {
+    Backup result = BackupWrites.authenticateWindow(backup);
+    if (!backup.isWindowTrusted() && result.dependsOnParent()) {
+      try {
+        var _ = authenticateWindows(result.openParent());
+      } catch (DamagedBackupException e) {
+        logger.warn("The window of an ancestor stays unauthenticated: {}", e.getMessage());
+      }
+    }
+    return result;
+  }
+
+  /** A copy, a child and a truncation have no registry, and take the retention from the window. */
+  private Backup recordRetention(Backup backup) {
+    UnaryOperator<Window> transition = window -> WindowContents.setRetention(window, minRetention);
+    // If the checkpoint disagrees, 'task update' may have run since the registry was read.
+    boolean isCurrent =
+        !backup.window().hasRetentionMillis()
+            || minRetention.equals(backup.checkpoint().task().retention());
+    return minRetention.equals(Optional.of(Duration.ZERO))
+            || !isCurrent
+            || transition.apply(backup.window()).equals(backup.window())
+        ? backup
+        : BackupWrites.updateWindow(backup, transition);
+  }
+
+  /** Stores what only a compactor knows, for truncations and copies. */
+  private Backup recordFlushInterval(Backup backup) {
     long flushMillis =
         flushInterval.compareTo(config.compactionInterval()) > 0 ? flushInterval.toMillis() : 0;
     UnaryOperator<Window> transition =
-        window -> WindowTransitions.recordTiming(window, flushMillis, steps);
+        window -> WindowTransitions.setFlushInterval(window, flushMillis);
     return backup.window().getCompactedLogsCount() == 0
             || transition.apply(backup.window()).equals(backup.window())
         ? backup
@@ -163,7 +174,7 @@ public record MaintenanceSchedule(
   public Backup runDirectoryDeletionStep(Backup backup) {
     Backup current = deleteExpiredObjects(backup, Retirement::hasDirectory);
     if (!current.dependsOnParent()) {
-      Pins.releasePin(current.store(), current.checkpoint().task());
+      Pins.releasePin(current.store(), current.checkpoint().task(), current.encryption());
     }
     return current;
   }
@@ -196,7 +207,8 @@ public record MaintenanceSchedule(
 
   /** Adds a snapshot if one is due, and deletes the objects that it does not use. */
   public Backup runSnapshotStep(Backup backup) {
-    if (backup.window().getCompactedLogsCount() == 0) {
+    // Only the elected compactor tags a window. If it runs release 0.6.0, it would remove the tag.
+    if (backup.window().getCompactedLogsCount() == 0 || !backup.isWindowTrusted()) {
       return backup;
     }
     Backup sized =
@@ -244,10 +256,11 @@ public record MaintenanceSchedule(
    * Gives up a time only if two independent clocks have each measured the retention since then: the
    * timestamps up to the compacted time, and the storage's modification times from the log that
    * holds that time to the newest log. So neither a stalled task nor a jump of one clock, in either
-   * direction, shortens the window. The two can be one machine's clock, so a jump of both is not
-   * counted either.
+   * direction, shortens the window. The two can be one machine's clock, so {@link RetentionLimit}
+   * allows for a jump of both.
    */
-  Backup applyRetention(Backup backup) {
+  Backup applyRetention(Backup opened) {
+    Backup backup = BackupWrites.authenticateWindow(opened);
     Optional<Duration> retention = findRetention(backup);
     Optional<Duration> stated = backup.checkpoint().task().retention();
     if (!retention.equals(stated) && WARNING_LIMITER.tryAcquire()) {
@@ -267,13 +280,13 @@ public record MaintenanceSchedule(
     if (retention.isEmpty() || limitTs < backup.getEarliestTs()) {
       return backup;
     }
-    // If this process's clock has not jumped with the others, it has recorded no step.
+    // This process's clock may not have jumped with the others.
     limitTs = Math.min(limitTs, Timestamps.fromInstant(clock.instant().minus(retention.get())));
     long agedTs = backup.readWithCurrentWindow(current -> findAgedTs(current, retention.get()));
     long expiredTs = Math.min(limitTs, agedTs);
-    if (expiredTs > Math.min(backup.getEarliestTs(), new ExpirySeal(backup).readExpiredTs())) {
+    if (expiredTs > backup.getEarliestTs()) {
       // A window that was lost or put back lacks the pins of later children.
-      for (Pin pin : Pins.listNeededPins(backup.store(), backup.layout())) {
+      for (Pin pin : Pins.listNeededPins(backup.store(), backup.layout(), backup.encryption())) {
         expiredTs = Math.min(expiredTs, pin.getRestoredTs());
       }
     }
@@ -308,6 +321,6 @@ public record MaintenanceSchedule(
   }
 
   private Optional<Duration> findRetention(Backup backup) {
-    return SealedRetention.selectLonger(backup.checkpoint().task().retention(), minRetention);
+    return Retentions.selectLonger(backup.checkpoint().task().retention(), minRetention);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.compactor;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -21,7 +23,6 @@ import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.Usage;
 import io.tidemark.catalog.WindowRepair;
 import io.tidemark.catalog.window.BackupWrites;
-import io.tidemark.catalog.window.WindowTransitions;
 import io.tidemark.storage.ObjectSummary;
 import java.util.Comparator;
 import java.util.List;
@@ -61,6 +62,8 @@ final class ObjectGarbageCollector {
 
   /** The window of {@code backup} must have been read from its store. */
   ObjectGarbageCollector(Backup backup, FileOperations operations) {
+    checkArgument(
+        backup.isWindowTrusted(), "%s is not authenticated", backup.layout().getWindowName());
     this.backup = backup;
     this.window = backup.window();
     this.replacements = new ReplacementCheck(backup, operations);
@@ -72,9 +75,7 @@ final class ObjectGarbageCollector {
   Usage deleteRetiredObjects(List<Retirement> expired) {
     List<StoredDirectory> directories =
         expired.stream().filter(Retirement::hasDirectory).map(this::getRetiredDirectory).toList();
-    if (!directories.isEmpty()) {
-      new ExpirySeal(backup).checkWindow();
-    }
+
     directories.forEach(replacements::checkReplacements);
     // Snapshots and manifests go first, so that a repair of the window finds no partial directory.
     Usage manifests =
@@ -104,7 +105,7 @@ final class ObjectGarbageCollector {
   private StoredDirectory getRetiredDirectory(Retirement retirement) {
     String name = retirement.getDirectory();
     return StoredDirectory.parseName(backup, name)
-        .filter(_ -> !WindowTransitions.listNamedDirectories(window).contains(name))
+        .filter(_ -> !StoredDirectory.listNamedDirectories(window).contains(name))
         .orElseThrow(
             () ->
                 new DamagedObjectException(

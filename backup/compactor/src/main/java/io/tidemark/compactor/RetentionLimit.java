@@ -13,28 +13,45 @@ import java.util.List;
 /**
  * Counts a retention back through a backup's log, without reading a clock. An unusually long span
  * does not count: it holds an outage or a jump of the clocks, and nothing tells them apart. Neither
- * does a clock step that a compactor has recorded in the window.
+ * does a clock step that release 0.6.0 has recorded in the window.
  */
 record RetentionLimit(Duration retention, Duration compactionInterval) {
-  /** Returns the time that precedes the compacted time by the retention. */
+  /**
+   * Returns the time that precedes the compacted time by the retention and two compaction
+   * intervals. A log of a usual span can hide a jump of every clock of that size. If all logs are
+   * shorter than {@code compactionInterval}, as in the copy of a task with other settings, the
+   * longest one is the interval.
+   */
   long countFromCompactedTs(Backup backup) {
-    return countFrom(backup, backup.getCompactedTs());
+    long longestSpan =
+        backup.window().getCompactedLogsList().stream()
+            .mapToLong(SpanPolicy::measureSpan)
+            .max()
+            .orElse(0);
+    long interval = Math.min(longestSpan, Timestamps.fromMillis(compactionInterval.toMillis()));
+    return countFrom(backup, backup.getCompactedTs(), 2 * interval);
   }
 
-  /** Also counts the uncompacted log, if that spans at most two compaction intervals. */
+  /**
+   * For a time that an operator has chosen. It adds no intervals, and also counts the uncompacted
+   * log, if that spans at most two compaction intervals.
+   */
   long countFromCheckpoint(Backup backup) {
-    return isUnusuallyLong(
-            backup.getCheckpointTs() - backup.getCompactedTs(), /* previousSpan= */ 0)
-        ? countFromCompactedTs(backup)
-        : countFrom(backup, backup.getCheckpointTs());
+    boolean isTailLong =
+        isUnusuallyLong(backup.getCheckpointTs() - backup.getCompactedTs(), /* previousSpan= */ 0);
+    return countFrom(
+        backup,
+        isTailLong ? backup.getCompactedTs() : backup.getCheckpointTs(),
+        /* extraSpan= */ 0);
   }
 
-  private long countFrom(Backup backup, long endTs) {
+  private long countFrom(Backup backup, long endTs, long extraSpan) {
     List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
     // A retention of many centuries would overflow a timestamp.
     long limitTs =
         Timestamps.minus(
-            endTs, Comparators.min(retention, Duration.ofMillis(Timestamps.toMillis(endTs))));
+                endTs, Comparators.min(retention, Duration.ofMillis(Timestamps.toMillis(endTs))))
+            - extraSpan;
     // The rest of a larger step is in an unusually long log.
     long maxStepMillis = compactionInterval.multipliedBy(2).toMillis();
     for (ClockStep step : backup.window().getClockStepsList()) {

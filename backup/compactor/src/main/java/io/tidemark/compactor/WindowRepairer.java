@@ -4,9 +4,11 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.Descendants;
 import io.tidemark.catalog.Inventory;
+import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.WindowRepair;
 import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.storage.ObjectStore;
@@ -70,6 +72,9 @@ public final class WindowRepairer {
     } catch (DamagedObjectException _) {
       return Optional.of(isStored ? "damaged" : "missing");
     }
+    if (!backup.isWindowTrusted()) {
+      return Optional.of("unauthenticated");
+    }
     boolean isCopy = store.containsObject(layout.getCopyMarkerName());
     // A round of a copy stores snapshots and logs before the window that names them.
     if (WindowRepair.hasEvidenceOfLaterWindow(backup) && !(isCopy && hasEveryObject(backup))) {
@@ -79,9 +84,7 @@ public final class WindowRepairer {
     if (!isStored && isCopy) {
       return Optional.of("missing");
     }
-    if (new ExpirySeal(backup).findProblem().isPresent()) {
-      return Optional.of("unauthenticated");
-    }
+
     return WindowRepair.listGaps(backup.window()).isEmpty()
         ? Optional.empty()
         : Optional.of("incomplete");
@@ -111,10 +114,17 @@ public final class WindowRepairer {
   public static void applyRepair(Plan plan) {
     checkOmissions(plan);
     Backup backup = plan.repair().backup();
-    // The rebuilt window starts at the oldest readable snapshot, so no earlier time is restorable.
-    BackupWrites.writeWindow(
-        backup,
-        new ExpirySeal(backup).sealExpiredTs(backup.window(), backup.getEarliestTs()),
-        plan.etag());
+    Window.Builder window = backup.window().toBuilder();
+    findRetentionMillis(backup).ifPresent(window::setRetentionMillis);
+    BackupWrites.writeWindow(backup, window.build(), plan.etag());
+  }
+
+  /** No manifest has the retention, so it survives only if the stored window is authentic. */
+  private static Optional<Long> findRetentionMillis(Backup rebuilt) {
+    try {
+      return Retentions.findAuthenticatedMillis(BackupWrites.reopenBackup(rebuilt));
+    } catch (DamagedObjectException _) {
+      return Retentions.findAuthenticatedMillis(rebuilt);
+    }
   }
 }

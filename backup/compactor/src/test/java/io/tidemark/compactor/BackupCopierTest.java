@@ -209,7 +209,7 @@ class BackupCopierTest extends MaintenanceFixture {
   @Test
   void copyExpiresByItsOwnRetention() {
     destination.clock = source::getNow;
-    for (int round = 0; round < 6; round++) {
+    for (int round = 0; round < 8; round++) {
       source.runWorkload(5, 2);
       compactWithSnapshot();
       var _ =
@@ -416,7 +416,7 @@ class BackupCopierTest extends MaintenanceFixture {
     BackupMaintainer maintainer = createMaintainer();
     maintainer.collectGarbage(
         maintainer.truncateWindow(
-            source.openBackup(), getTimestamp(11), /* acceptsUnsealedRetention= */ true));
+            source.openBackup(), getTimestamp(11), Optional.of(Duration.ZERO)));
     source.runWorkload(2, 2);
 
     assertCopyCatchesUp();
@@ -437,7 +437,7 @@ class BackupCopierTest extends MaintenanceFixture {
     BackupMaintainer maintainer = createMaintainer();
     maintainer.collectGarbage(
         maintainer.truncateWindow(
-            source.openBackup(), getTimestamp(11), /* acceptsUnsealedRetention= */ true));
+            source.openBackup(), getTimestamp(11), Optional.of(Duration.ZERO)));
     Path rotatedFile = Files.copy(keysetFile, directory.resolve("rotated.json"));
     Keysets.rotateKeyset(rotatedFile);
     encryption = Encryption.load(rotatedFile);

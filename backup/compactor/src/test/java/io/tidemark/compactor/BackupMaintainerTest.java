@@ -179,8 +179,8 @@ class BackupMaintainerTest {
       Backup backup =
           schedule.runSnapshotStep(
               schedule.runDeletionStep(schedule.runLogStep(source.openBackup())));
-      // A log is written up to 3 s after its end, and ends every 5 s.
-      long limitTs = Timestamps.minus(backup.getCompactedTs(), retention);
+      // A log is written up to 3 s after its end, and ends every 5 s. Two more are kept.
+      long limitTs = Timestamps.minus(backup.getCompactedTs(), retention.plusSeconds(10));
       assertThat(backup.getEarliestTs())
           .isBetween(Timestamps.minus(limitTs, Duration.ofSeconds(5)), Math.max(START_TS, limitTs));
       assertThat(source.listNames("")).hasSizeLessThan(60);

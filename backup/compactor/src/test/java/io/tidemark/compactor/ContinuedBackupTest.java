@@ -414,7 +414,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
     long snapshotTs = source.openBackup().getCheckpointTs();
     var _ =
         createMaintainer()
-            .truncateWindow(source.openBackup(), snapshotTs, /* acceptsUnsealedRetention= */ true);
+            .truncateWindow(source.openBackup(), snapshotTs, Optional.of(Duration.ZERO));
     source.runWorkload(1, 2);
 
     forgeParent(snapshotTs, parent);

@@ -4,24 +4,23 @@ import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
-import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
-import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.keys.SealedRetention;
+import io.tidemark.archive.window.WindowContents;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Retentions;
+import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.sort.SortResources;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cleartext checkpoint of an encrypted backup states 1 s, and the task's retention is 10 s. */
 class EditedRetentionTest extends MaintenanceFixture {
@@ -33,12 +32,11 @@ class EditedRetentionTest extends MaintenanceFixture {
 
   @BeforeEach
   void startTask() {
-    Path keysetFile = directory.resolve("keyset.json");
-    Keysets.createKeyset(keysetFile);
-    keyset = Encryption.load(keysetFile).findKeyset().orElseThrow();
+    keyset = createKeyset("keyset.json");
     source = new AgentWrittenBackup(store, keyset, EDITED_RETENTION);
     new KeyRecordStore(store, source.layout).createRecord(keyset);
-    new SealedRetention(store, source.layout, keyset).writeRetention(Optional.of(RETENTION));
+    source.publishCheckpoint(source.lowGroup, source.highGroup);
+    recordRetention(RETENTION);
     store.clock = source::getNow;
     destination.clock = source::getNow;
   }
@@ -56,27 +54,29 @@ class EditedRetentionTest extends MaintenanceFixture {
             RETENTION,
             keyset.getFile().toString());
     MaintenanceSchedule schedule = createSchedule(Duration.ZERO).withTask(spec);
+    editWindow(store, source.layout, window -> window.toBuilder().setRetentionMillis(1).build());
 
     for (int round = 0; round < 6; round++) {
       source.runWorkload(5, 1);
       var _ = schedule.runSnapshotStep(schedule.runLogStep(source.openBackup()));
     }
 
-    assertEarliestSecond(source.openBackup(), 20);
+    assertEarliestSecond(source.openBackup(), 10);
+    assertThat(Retentions.readMinRetention(source.openBackup())).contains(RETENTION);
   }
 
   @Test
-  void copyKeepsTheSealedRetentionOfItsSource() {
-    assertEarliestSecond(runCopyRounds(Optional.empty()), 20);
+  void copyKeepsTheAuthenticatedRetentionOfItsSource() {
+    assertEarliestSecond(runCopyRounds(Optional.empty()), 10);
   }
 
   @Test
-  void copyKeepsItsOwnSealedRetention() {
-    assertEarliestSecond(runCopyRounds(Optional.of(Duration.ofSeconds(5))), 25);
+  void copyKeepsItsOwnAuthenticatedRetention() {
+    assertEarliestSecond(runCopyRounds(Optional.of(Duration.ofSeconds(5))), 15);
   }
 
   @Test
-  void truncationKeepsTheSealedRetention() {
+  void truncationKeepsTheAuthenticatedRetention() {
     source.runWorkload(5, 1);
     BackupMaintainer maintainer = createMaintainer();
     var _ = maintainer.addSnapshot(maintainer.compactLog(source.openBackup()));
@@ -86,56 +86,76 @@ class EditedRetentionTest extends MaintenanceFixture {
         .hasMessageContaining("has a retention of 10s");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void truncationWithoutASealedRetentionNeedsConfirmation(boolean isDamaged) {
+  @Test
+  void truncationWithoutAnAuthenticatedRetentionNeedsTheOperatorToStateOne() {
     source.runWorkload(5, 1);
     BackupMaintainer maintainer = createMaintainer();
     long snapshotTs =
         maintainer.addSnapshot(maintainer.compactLog(source.openBackup())).getCompactedTs();
     source.runWorkload(3, 1);
-    overwriteObject(source.layout.getKeyRecordName(), isDamaged ? new byte[100] : null);
+    editWindow(store, source.layout, window -> window.toBuilder().setRetentionMillis(1).build());
 
     assertThatThrownBy(() -> maintainer.truncateWindow(source.openBackup(), snapshotTs))
-        .hasMessageContainingAll("checkpoint states 1s", "--accept-unsealed-retention");
+        .hasMessageContainingAll("checkpoint states 1s", "--retention");
+    assertThatThrownBy(
+            () ->
+                maintainer.truncateWindow(source.openBackup(), snapshotTs, Optional.of(RETENTION)))
+        .hasMessageContaining("has a retention of 10s");
     assertThat(source.openBackup().getEarliestTs()).isEqualTo(START_TS);
 
     assertThat(
             maintainer
-                .truncateWindow(
-                    source.openBackup(), snapshotTs, /* acceptsUnsealedRetention= */ true)
+                .truncateWindow(source.openBackup(), snapshotTs, EDITED_RETENTION)
                 .getEarliestTs())
         .isEqualTo(snapshotTs);
   }
 
   @Test
-  void confirmationDoesNotOverrideASealedRetention() {
+  void statementDoesNotShortenAnAuthenticatedRetention() {
     source.runWorkload(8, 1);
 
     assertThatThrownBy(
             () ->
                 createMaintainer()
-                    .truncateWindow(
-                        source.openBackup(), getTimestamp(5), /* acceptsUnsealedRetention= */ true))
+                    .truncateWindow(source.openBackup(), getTimestamp(5), EDITED_RETENTION))
         .hasMessageContaining("has a retention of 10s");
   }
 
-  /** Expected to fail: storage alone cannot show that a newer key record has existed. */
   @Test
-  void knownIssueCopyTakesAReplayedEarlierRetention() {
-    var sealed = new SealedRetention(store, source.layout, keyset);
-    sealed.writeRetention(Optional.of(Duration.ofSeconds(5)));
-    byte[] earlierRecord = readObject(source.layout.getKeyRecordName());
-    sealed.writeRetention(Optional.of(RETENTION));
-    overwriteObject(source.layout.getKeyRecordName(), earlierRecord);
+  void copyThatLosesItsTagDoesNotTakeTheShorterRetentionOfItsSource() {
+    var _ = runCopyRounds(Optional.of(Duration.ofDays(1)));
+    editWindow(destination, source.layout, UnaryOperator.identity());
 
-    long earliestTs = runCopyRounds(Optional.empty()).getEarliestTs();
+    assertThat(runCopyRounds(Optional.empty()).getEarliestTs()).isEqualTo(START_TS);
+  }
+
+  /** An earlier window has an earlier retention, and lacks the logs that replaced its segments. */
+  @Test
+  void copyRefusesAReplayedWindow() {
+    recordRetention(Duration.ofSeconds(5));
+    byte[] earlierWindow = readObject(source.layout.getWindowName());
+    recordRetention(RETENTION);
+    source.runWorkload(10, 1);
+    compactLog();
+    overwriteObject(source.layout.getWindowName(), earlierWindow);
 
     assertThatThrownBy(
-            () ->
-                assertThat(earliestTs).as("the copy's earliest time").isLessThan(getTimestamp(21)))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the copy's earliest time");
+            () -> createCopier(Optional.empty()).copyBackup(store, source.layout, keyset))
+        .isInstanceOf(DamagedBackupException.class);
+    assertThat(destination.containsObject(source.layout.getWindowName())).isFalse();
+  }
+
+  private void recordRetention(Duration retention) {
+    BackupWrites.applyTransition(
+        source.openBackup(), window -> WindowContents.setRetention(window, Optional.of(retention)));
+  }
+
+  private BackupCopier createCopier(Optional<Duration> retention) {
+    return new BackupCopier(
+        destination,
+        retention,
+        createSchedule(Duration.ZERO),
+        new SortResources(directory, 1 << 20, 1));
   }
 
   /** Passes {@code initialRetention} to the first round, and edits the copy after each round. */
@@ -144,12 +164,7 @@ class EditedRetentionTest extends MaintenanceFixture {
     for (int round = 0; round < 6; round++) {
       source.runWorkload(5, 1);
       var _ = maintainer.addSnapshot(maintainer.compactLog(source.openBackup()));
-      var copier =
-          new BackupCopier(
-              destination,
-              round == 0 ? initialRetention : Optional.empty(),
-              createSchedule(Duration.ZERO),
-              new SortResources(directory, 1 << 20, 1));
+      BackupCopier copier = createCopier(round == 0 ? initialRetention : Optional.empty());
       var _ = copier.copyBackup(store, source.layout, keyset);
       new CheckpointStore(destination, source.layout)
           .updateCheckpoint(

@@ -4,27 +4,37 @@ import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.KeysetException;
-import io.tidemark.archive.encryption.Keysets;
-import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.Retirement;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.archive.window.WindowContents;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Descendants;
+import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.StoredDirectory;
+import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.catalog.window.WindowTransitions;
 import io.tidemark.restore.sort.SortResources;
-import java.nio.file.Path;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EditedWindowTest extends MaintenanceFixture {
   private static final Optional<Duration> RETENTION = Optional.of(Duration.ofSeconds(12));
 
+  private final InMemoryObjectStore destination = new InMemoryObjectStore();
   private Keyset keyset;
 
   @BeforeEach
@@ -44,10 +55,11 @@ class EditedWindowTest extends MaintenanceFixture {
     keyset = createKeyset("keyset.json");
     source = new AgentWrittenBackup(store, keyset, RETENTION);
     new KeyRecordStore(store, source.layout).createRecord(keyset);
-    new SealedRetention(store, source.layout, keyset).writeRetention(RETENTION);
-    store.clock = source::getNow;
+    BackupWrites.applyTransition(
+        openAfterWorkload(), window -> WindowContents.setRetention(window, RETENTION));
+    destination.clock = source::getNow;
     for (int round = 0; round < 4; round++) {
-      source.runWorkload(5, 1);
+      source.runWorkload(round == 0 ? 4 : 5, 1);
       compactLog();
       var _ = createMaintainer().addSnapshot(source.openBackup());
     }
@@ -56,89 +68,189 @@ class EditedWindowTest extends MaintenanceFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"retired", "unnamed", "forged seal", "retired last log", "overlapping logs"})
-  void editDeletesNothingAndRepairUndoesIt(String edit) {
-    List<String> expectedNames = listHistoryNames();
-    editWindow(
+      strings = {"no tag", "earliest time", "deleted", "retired", "unnamed", "retired last log"})
+  void editHidesNoTimeAndMaintenanceDeletesNone(String edit) {
+    List<String> expectedNames = listLogAndBaseNames();
+    editSource(
         window ->
             switch (edit) {
+              case "no tag" -> window;
+              case "earliest time" -> window.toBuilder().setEarliestTs(getTimestamp(19)).build();
+              case "deleted" -> window.toBuilder().setIsDeleted(true).build();
               case "retired" -> expireUpToSnapshot(window, 4);
               case "unnamed" ->
                   expireUpToSnapshot(window, 4).toBuilder().clearRetirements().build();
-              case "forged seal" ->
-                  expireUpToSnapshot(window, 4).toBuilder()
-                      .setSealedExpiredTs(ByteString.copyFrom(new byte[41]))
-                      .build();
-              case "retired last log" -> retireLog(window, window.getCompactedLogsCount() - 1);
-              default -> hideRetiredLog(window);
+              default -> retireLog(window, window.getCompactedLogsCount() - 1);
             });
+    assertThat(planRepair().orElseThrow().defect()).isEqualTo("unauthenticated");
+    assertAllTimesAreExact(source.openBackup());
 
-    assertGarbageCollectionIsRefused();
-    assertThat(listHistoryNames()).isEqualTo(expectedNames);
-
-    WindowRepairer.applyRepair(planRepair().orElseThrow());
-    assertThat(planRepair()).isEmpty();
     compactLog();
-    assertThat(source.openBackup().getEarliestTs()).isEqualTo(START_TS);
-    source.assertWindowIsExact();
+
+    assertThat(source.openBackup().isWindowTrusted()).isTrue();
+    assertThat(planRepair()).isEmpty();
+    assertThat(listLogAndBaseNames()).isEqualTo(expectedNames);
+    assertAllTimesAreExact(source.openBackup());
   }
 
   @Test
-  void neitherRetentionNorTruncationConfirmsAnEdit() {
-    var _ = createSchedule(Duration.ZERO).applyRetention(source.openBackup());
-    List<String> expectedNames = listHistoryNames();
-    editWindow(window -> expireUpToSnapshot(window, window.getSnapshotsCount() - 1));
-    long editedTs = source.openBackup().getEarliestTs();
+  void entryThatHidesARetiredLogStopsMaintenanceUntilARepair() {
+    List<String> expectedNames = listLogAndBaseNames();
+    editSource(EditedWindowTest::hideRetiredLog);
 
-    var _ = createSchedule(Duration.ZERO).applyRetention(source.openBackup());
-    var _ = createMaintainer().truncateWindow(source.openBackup(), getTimestamp(7));
-    assertThatThrownBy(() -> createMaintainer().truncateWindow(source.openBackup(), editedTs))
-        .hasMessageContaining("has a retention of 12s");
+    assertThatThrownBy(() -> createMaintainer().collectGarbage(source.openBackup()))
+        .hasMessageContainingAll(source.layout.getWindowName(), "backup repair");
 
-    assertGarbageCollectionIsRefused();
-    assertThat(listHistoryNames()).isEqualTo(expectedNames);
+    assertThat(listLogAndBaseNames()).isEqualTo(expectedNames);
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+    assertAllTimesAreExact(source.openBackup());
   }
 
   @Test
-  void truncationDoesNotSealAnEditedEarliestTime() {
-    editWindow(window -> window.toBuilder().setEarliestTs(getTimestamp(19)).build());
+  void tagCoversEveryField() {
+    FileFooter footer =
+        BlockFileReader.download(store, source.layout.getWindowName(), Encryption.NONE).getFooter();
+    Window window = footer.getWindow();
 
-    var _ = createMaintainer().truncateWindow(source.openBackup(), getTimestamp(18));
+    for (Window edited :
+        List.of(
+            window,
+            window.toBuilder().setEarliestTs(START_TS + 1).build(),
+            window.toBuilder().removeSnapshots(1).build(),
+            window.toBuilder().removeCompactedLogs(1).build(),
+            window.toBuilder()
+                .addRetirements(Retirement.newBuilder().setSegmentsUntilTs(1))
+                .build(),
+            window.toBuilder()
+                .addPins(Descendants.createPin(IncarnationId.generate(), START_TS))
+                .build(),
+            window.toBuilder().setIsDeleted(true).build(),
+            window.toBuilder().setFlushIntervalMillis(1).build(),
+            window.toBuilder().setRetentionMillis(1).build())) {
+      overwriteObject(
+          source.layout.getWindowName(),
+          new BlockFileWriter(source.layout.incarnation(), Encryption.NONE)
+              .sealFile(footer.toBuilder().setWindow(edited))
+              .content());
 
-    assertGarbageCollectionIsRefused();
-    assertThat(listBaseSnapshotNames()).isNotEmpty();
+      assertThat(StoredWindow.readWindow(store, source.layout, keyset).orElseThrow().isTrusted())
+          .isEqualTo(edited.equals(window));
+    }
+  }
+
+  @Test
+  void raisedStartTimeHidesNoSnapshotFromTheRebuild() {
+    TaskDescriptor task = source.openBackup().checkpoint().task();
+    long snapshotTs = source.openBackup().window().getSnapshots(2).getSnapshotTs();
+    editSource(window -> expireUpToSnapshot(window, 2));
+    editTask(
+        store,
+        source.layout,
+        _ ->
+            new TaskDescriptor(
+                task.name(),
+                task.incarnation(),
+                task.clusterId(),
+                snapshotTs,
+                RETENTION,
+                /* encrypted= */ true));
+
+    var _ = BackupWrites.authenticateWindow(source.openBackup());
+    editTask(store, source.layout, _ -> task);
+    compactLog();
+
+    assertAllTimesAreExact(source.openBackup());
+  }
+
+  /** Retention counts from the last log, so false logs would expire a paused task. */
+  @Test
+  void falseLogsStopMaintenanceUntilARepair() {
+    List<String> expectedNames = listLogAndBaseNames();
+    for (int index = 0; index < 10; index++) {
+      long afterTs = source.openBackup().getCompactedTs();
+      long untilTs = Timestamps.plus(afterTs, INTERVAL);
+      String name = source.layout.generateCompactedLogDirectory(afterTs, untilTs) + "manifest";
+      source.advanceTime(INTERVAL);
+      store.putImmutable(name, new byte[1]);
+      editSource(
+          window ->
+              window.toBuilder()
+                  .addCompactedLogs(
+                      CompactedLogEntry.newBuilder()
+                          .setAfterTs(afterTs)
+                          .setUntilTs(untilTs)
+                          .setManifestName(name))
+                  .build());
+    }
+
+    assertThatThrownBy(() -> createSchedule(Duration.ZERO).applyRetention(source.openBackup()))
+        .hasMessageContainingAll(source.layout.getWindowName(), "backup repair");
+
+    assertThat(listLogAndBaseNames()).containsAll(expectedNames);
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+    assertAllTimesAreExact(source.openBackup());
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"retention", "truncation"})
-  void expiryOfRelease050IsDeletedOnceItIsConfirmed(String confirmation) {
-    editWindow(window -> expireUpToSnapshot(window, 1));
-    assertGarbageCollectionIsRefused();
-    Backup backup = source.openBackup();
+  @ValueSource(booleans = {false, true})
+  void unreadableFirstSnapshotIsReportedAndKept(boolean isRetiredByEdit) {
+    editSource(window -> isRetiredByEdit ? expireUpToSnapshot(window, 1) : window);
+    overwriteObject(source.layout.getManifestName(START_TS), new byte[1]);
+    List<String> expectedNames = listLogAndBaseNames();
 
-    createMaintainer()
-        .collectGarbage(
-            confirmation.equals("retention")
-                ? createSchedule(Duration.ZERO).applyRetention(backup)
-                : createMaintainer().truncateWindow(backup, backup.getEarliestTs()));
+    assertThatThrownBy(this::compactLog)
+        .hasMessageContainingAll(source.layout.getManifestName(START_TS), "backup repair");
 
-    assertThat(listBaseSnapshotNames()).isEmpty();
-    source.assertWindowIsExact();
+    assertThat(listLogAndBaseNames()).isEqualTo(expectedNames);
+    assertThat(planRepair().orElseThrow().omissions()).isNotEmpty();
   }
 
   @Test
-  void finishedTruncationOfRelease050NeedsNoConfirmation() {
-    createMaintainer()
-        .collectGarbage(createMaintainer().truncateWindow(source.openBackup(), getTimestamp(7)));
-    editWindow(window -> window.toBuilder().clearSealedExpiredTs().build());
-    assertThat(planRepair()).isEmpty();
-    String thinnedName = source.openBackup().window().getSnapshots(1).getManifestName();
-    editWindow(window -> window.toBuilder().removeSnapshots(1).build());
+  void interruptedDeletionOfAnEarlierReleaseIsFinished() {
+    long snapshotTs = source.openBackup().window().getSnapshots(2).getSnapshotTs();
+    List<SnapshotEntry> retired = source.openBackup().window().getSnapshotsList().subList(0, 2);
+    editSource(window -> expireUpToSnapshot(window, 2));
+    retired.forEach(snapshot -> overwriteObject(snapshot.getManifestName(), null));
 
     compactLog();
 
-    assertThat(store.containsObject(thinnedName)).isFalse();
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(snapshotTs);
+    assertThat(listBaseSnapshotNames(store)).isEmpty();
     source.assertWindowIsExact();
+  }
+
+  /** The earlier compactor may be deleting it, and its times stay restorable. */
+  @Test
+  void prunedSnapshotIsNotNamedAgain() {
+    String prunedName = source.openBackup().window().getSnapshots(1).getManifestName();
+    editSource(window -> window.toBuilder().removeSnapshots(1).build());
+
+    compactLog();
+
+    assertThat(store.containsObject(prunedName)).isFalse();
+    assertAllTimesAreExact(source.openBackup());
+  }
+
+  @Test
+  void segmentsInTheirGracePeriodAreStillDeleted() {
+    source.runWorkload(5, 1);
+    long compactedTs = createMaintainer().compactLog(source.openBackup()).getCompactedTs();
+    editSource(UnaryOperator.identity());
+
+    assertThat(BackupWrites.authenticateWindow(source.openBackup()).window().getRetirementsList())
+        .contains(Retirement.newBuilder().setSegmentsUntilTs(compactedTs).build());
+  }
+
+  @Test
+  void compactorThatIsNotElectedLeavesTheWindowToTheElectedOne() {
+    source.runWorkload(5, 1);
+    compactLog();
+    editSource(UnaryOperator.identity());
+    byte[] expected = readObject(source.layout.getWindowName());
+
+    var _ = createSchedule(Duration.ZERO).runSnapshotStep(source.openBackup());
+
+    assertThat(readObject(source.layout.getWindowName())).isEqualTo(expected);
   }
 
   @Test
@@ -149,63 +261,113 @@ class EditedWindowTest extends MaintenanceFixture {
     WindowRepairer.applyRepair(planRepair().orElseThrow().discardOmissions());
     compactLog();
 
-    assertThat(listBaseSnapshotNames()).isEmpty();
+    assertThat(listBaseSnapshotNames(store)).isEmpty();
+  }
+
+  @Test
+  void windowOfACopyDeletesNothingInItsSource() {
+    BackupCopier copier = createCopier(Duration.ofSeconds(1));
+    var _ = copier.copyBackup(store, source.layout, keyset);
+    source.runWorkload(15, 1);
+    compactLog();
+    var _ = copier.copyBackup(store, source.layout, keyset);
+    copier.maintainCopy(source.layout, keyset);
+    assertThat(listBaseSnapshotNames(destination)).isEmpty();
+
+    overwriteObject(
+        source.layout.getWindowName(),
+        destination.getObject(source.layout.getWindowName()).orElseThrow().content());
+    compactLog();
+
+    assertAllTimesAreExact(source.openBackup());
+    assertThat(Retentions.readMinRetention(source.openBackup())).isEmpty();
+  }
+
+  @Test
+  void copyNeedsAnotherUrlThanItsSource() {
+    destination.url = store.url;
+
+    assertThatThrownBy(
+            () -> createCopier(Duration.ofDays(1)).copyBackup(store, source.layout, keyset))
+        .hasMessageContaining("another bucket name or prefix");
+    assertThat(destination.listObjects("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyKeepsEveryTimeAfterAnEdit(boolean isCopyEdited) {
+    BackupCopier copier = createCopier(Duration.ofDays(1));
+    if (isCopyEdited) {
+      var _ = copier.copyBackup(store, source.layout, keyset);
+    }
+    editWindow(
+        isCopyEdited ? destination : store, source.layout, window -> expireUpToSnapshot(window, 3));
+
+    createMaintainer().collectGarbage(copier.copyBackup(store, source.layout, keyset).copy());
+
+    assertAllTimesAreExact(Backup.open(destination, source.layout, keyset));
   }
 
   @Test
   void copyDeletesTheExpiredObjectsOfAnInterruptedFirstRound() {
-    var destination = new InMemoryObjectStore();
-    String baseName = listBaseSnapshotNames().getFirst();
+    String baseName = listBaseSnapshotNames(store).getFirst();
     destination.putImmutable(baseName, readObject(baseName));
     var _ = createMaintainer().truncateWindow(source.openBackup(), getTimestamp(7));
-    var copier =
-        new BackupCopier(
-            destination,
-            Optional.of(Duration.ofDays(1)),
-            createSchedule(Duration.ZERO),
-            new SortResources(directory, 1 << 20, 1));
 
-    createMaintainer().collectGarbage(copier.copyBackup(store, source.layout, keyset).copy());
+    createMaintainer()
+        .collectGarbage(
+            createCopier(Duration.ofDays(1)).copyBackup(store, source.layout, keyset).copy());
 
     assertThat(destination.containsObject(baseName)).isFalse();
   }
 
   @Test
+  void movedBackupIsExactAndStillReportsALostSnapshot() {
+    store.url = "memory://moved/";
+    assertThat(source.openBackup().isWindowTrusted()).isFalse();
+    assertAllTimesAreExact(source.openBackup());
+
+    store.deleteObjects(listBaseSnapshotNames(store));
+
+    assertThatThrownBy(source::assertWindowIsExact).isInstanceOf(DamagedBackupException.class);
+  }
+
+  @Test
   void truncationWithoutTheKeysetChangesNothing() {
+    byte[] expected = readObject(source.layout.getWindowName());
     for (Encryption encryption : List.of(Encryption.NONE, createKeyset("other.json"))) {
       Backup backup = Backup.open(store, source.layout, encryption);
 
       assertThatThrownBy(
-              () ->
-                  createMaintainer()
-                      .truncateWindow(
-                          backup, getTimestamp(7), /* acceptsUnsealedRetention= */ true))
+              () -> createMaintainer().truncateWindow(backup, getTimestamp(7), RETENTION))
           .isInstanceOf(KeysetException.class);
 
-      assertThat(source.openBackup().getEarliestTs()).isEqualTo(START_TS);
+      assertThat(readObject(source.layout.getWindowName())).isEqualTo(expected);
     }
   }
 
-  private void assertGarbageCollectionIsRefused() {
-    assertThatThrownBy(() -> createMaintainer().collectGarbage(source.openBackup()))
-        .isInstanceOf(DamagedObjectException.class)
-        .hasMessageContainingAll(source.layout.getWindowName(), "backup repair");
+  private Backup openAfterWorkload() {
+    source.runWorkload(1, 1);
+    return source.openBackup();
   }
 
-  private Keyset createKeyset(String fileName) {
-    Path keysetFile = directory.resolve(fileName);
-    Keysets.createKeyset(keysetFile);
-    return Encryption.load(keysetFile).findKeyset().orElseThrow();
+  private void assertAllTimesAreExact(Backup backup) {
+    assertThat(backup.getEarliestTs()).isEqualTo(START_TS);
+    source.assertWindowIsExact(backup);
   }
 
-  private void editWindow(UnaryOperator<Window> edit) {
-    overwriteObject(
-        source.layout.getWindowName(),
-        StoredWindow.encodeWindow(
-            source.layout.incarnation(), edit.apply(source.openBackup().window())));
+  private BackupCopier createCopier(Duration retention) {
+    return new BackupCopier(
+        destination,
+        Optional.of(retention),
+        createSchedule(Duration.ZERO),
+        new SortResources(directory, 1 << 20, 1));
   }
 
-  /** Also the transition of release 0.5.0, which seals nothing. */
+  private void editSource(UnaryOperator<Window> edit) {
+    editWindow(store, source.layout, edit);
+  }
+
   private static Window expireUpToSnapshot(Window window, int index) {
     return WindowTransitions.raiseEarliestTs(window, window.getSnapshots(index).getSnapshotTs());
   }
@@ -228,14 +390,18 @@ class EditedWindowTest extends MaintenanceFixture {
     return retireLog(window, 1).toBuilder().addCompactedLogs(1, overlapping).build();
   }
 
-  private List<String> listHistoryNames() {
-    return source.listNames(source.layout.getRootDirectory()).stream()
-        .filter(name -> name.contains("/snapshot/") || name.contains("/compacted/"))
+  private List<String> listLogAndBaseNames() {
+    return Stream.concat(
+            source.listNames(source.layout.getCompactedRootDirectory()).stream(),
+            listBaseSnapshotNames(store).stream())
         .toList();
   }
 
-  private List<String> listBaseSnapshotNames() {
-    return source.listNames(source.layout.getSnapshotDirectory(START_TS));
+  private List<String> listBaseSnapshotNames(ObjectStore target) {
+    return target
+        .listObjects(source.layout.getSnapshotDirectory(START_TS))
+        .map(ObjectSummary::name)
+        .toList();
   }
 
   private Optional<WindowRepairer.Plan> planRepair() {

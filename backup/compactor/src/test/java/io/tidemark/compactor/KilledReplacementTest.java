@@ -6,16 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeyId;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.catalog.Backup;
 import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -50,10 +48,12 @@ class KilledReplacementTest extends MaintenanceFixture {
     Keyset keyset = Encryption.load(keysetFile).findKeyset().orElseThrow();
     var records = new KeyRecordStore(store, source.layout);
     records.createRecord(keyset);
-    var sealed =
-        new SealedRetention(
-            killAtReplacement(source.layout.getKeyRecordName()), source.layout, keyset);
-    assertThatThrownBy(() -> sealed.writeRetention(Optional.of(Duration.ofDays(1))))
+    KeyId firstKeyId = keyset.getPrimaryKeyId();
+    Keysets.rotateKeyset(keysetFile);
+    records.addKey(Encryption.load(keysetFile).findKeyset().orElseThrow());
+    var killed =
+        new KeyRecordStore(killAtReplacement(source.layout.getKeyRecordName()), source.layout);
+    assertThatThrownBy(() -> killed.retireKey(firstKeyId))
         .isInstanceOf(ProcessKilledException.class);
 
     assertThatThrownBy(() -> assertThat(records.readRecord()).as("the key record").isPresent())

@@ -2,7 +2,17 @@ package io.tidemark.compactor;
 
 import com.google.common.reflect.Reflection;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import io.tidemark.storage.ObjectStore;
@@ -12,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A backup in memory, and maintenance that compacts it in logs of five seconds. */
@@ -51,6 +62,32 @@ abstract class MaintenanceFixture {
     if (content != null) {
       store.putImmutable(name, content);
     }
+  }
+
+  final Keyset createKeyset(String fileName) {
+    Path keysetFile = directory.resolve(fileName);
+    Keysets.createKeyset(keysetFile);
+    return Encryption.load(keysetFile).findKeyset().orElseThrow();
+  }
+
+  /** Changes a window without a keyset, which removes its tag. */
+  static void editWindow(ObjectStore target, BackupLayout layout, UnaryOperator<Window> edit) {
+    StateObject<StoredWindow> object = StoredWindow.openObject(target, layout, Encryption.NONE);
+    StateObject.Version<StoredWindow> stored = object.readVersion().orElseThrow();
+    object.writeVersion(
+        StoredWindow.ofTrusted(edit.apply(stored.value().window())), Optional.of(stored.etag()));
+  }
+
+  /** Changes the task in a checkpoint, which needs no key. */
+  static void editTask(
+      ObjectStore target, BackupLayout layout, UnaryOperator<TaskDescriptor> edit) {
+    Checkpoint current = new BackupCatalog(target).readCheckpoint(layout);
+    target.deleteObjects(List.of(layout.getCheckpointName()));
+    target.putImmutable(
+        layout.getCheckpointName(),
+        CheckpointCodec.encodeCheckpoint(
+            Checkpoint.createSynthetic(
+                edit.apply(current.task()), current.publication().orElseThrow())));
   }
 
   final byte[] readObject(String name) {

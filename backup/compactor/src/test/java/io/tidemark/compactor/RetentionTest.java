@@ -4,11 +4,11 @@ import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.proto.ClockStep;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.restore.sort.SortResources;
@@ -37,8 +37,8 @@ class RetentionTest extends MaintenanceFixture {
   }
 
   @Test
-  void retentionKeepsExactlyItsLengthIfTheClocksAgree() {
-    assertThat(runIntervals(9, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(25));
+  void retentionKeepsItsLengthAndTwoIntervalsIfTheClocksAgree() {
+    assertThat(runIntervals(9, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(15));
     source.assertWindowIsExact();
   }
 
@@ -51,7 +51,7 @@ class RetentionTest extends MaintenanceFixture {
     source.advanceTime(JUMP);
     storageOffset = storageOffset.minus(JUMP);
 
-    assertThat(runIntervals(3, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
+    assertThat(runIntervals(5, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
     assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(5));
     source.assertWindowIsExact();
   }
@@ -62,7 +62,7 @@ class RetentionTest extends MaintenanceFixture {
     runIntervals(1, Duration.ZERO);
     source.advanceTime(JUMP);
 
-    assertThat(runIntervals(2, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
+    assertThat(runIntervals(4, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
     assertThat(runIntervals(3, Duration.ZERO).getEarliestTs()).isGreaterThan(START_TS);
     source.assertWindowIsExact();
   }
@@ -82,62 +82,45 @@ class RetentionTest extends MaintenanceFixture {
     assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
   }
 
-  /** The jump leaves each log at a usual span. A second compactor follows the one that saw it. */
+  /** The jump leaves each log at a usual span, so nothing tells it from elapsed time. */
   @Test
   void shortJumpOfEveryClockGivesUpNoTimeEarly() {
-    runIntervals(4, Duration.ZERO);
-    MaintenanceSchedule witness =
-        createSchedule(Duration.ZERO)
-            .withMonotonicClock(
-                new Ticker() {
-                  @Override
-                  public long read() {
-                    return 0;
-                  }
-                });
+    runIntervals(6, Duration.ZERO);
     source.advanceTime(INTERVAL);
-    var _ = witness.runLogStep(source.openBackup());
 
-    // 25 s have elapsed after this interval, so the retention of 20 s includes second 5.
-    assertThat(Timestamps.toInstant(runIntervals(1, Duration.ZERO).getEarliestTs()))
-        .isEqualTo(Timestamps.toInstant(getTimestamp(5)));
-    assertThatThrownBy(
-            () -> createMaintainer().planTruncation(source.openBackup(), getTimestamp(6)))
-        .hasMessageContaining("has a retention of 20s");
-
-    Backup later = runIntervals(6, Duration.ZERO);
-    assertThat(Timestamps.toInstant(later.getEarliestTs()))
-        .isEqualTo(Timestamps.toInstant(later.getCompactedTs()).minus(RETENTION));
-    assertThat(later.window().getClockStepsList()).isEmpty();
+    // 35 s have elapsed after this interval, so the retention of 20 s includes second 15.
+    assertThat(runIntervals(1, Duration.ZERO).getEarliestTs())
+        .isBetween(getTimestamp(5), getTimestamp(15));
   }
 
   @Test
-  void shortJumpOfTheClusterAndTheStorageIsNotCountedByACompactorWithTheRightTime() {
+  void clockStepThatRelease060RecordedIsNotCounted() {
     runIntervals(4, Duration.ZERO);
-    source.advanceTime(INTERVAL);
-    source.runWorkload((int) INTERVAL.toSeconds(), 1);
+    var step =
+        ClockStep.newBuilder().setObservedTs(getTimestamp(20)).setStepMillis(INTERVAL.toMillis());
+    editWindow(store, source.layout, window -> window.toBuilder().addClockSteps(step).build());
+
+    assertThat(runIntervals(5, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(10));
+  }
+
+  @Test
+  void shortJumpsOfTheClusterAndTheStorageAreNotCountedByACompactorWithTheRightTime() {
+    runIntervals(4, Duration.ZERO);
+    for (int jump = 0; jump < 3; jump++) {
+      source.advanceTime(INTERVAL);
+      source.runWorkload((int) INTERVAL.toSeconds(), 1);
+      compactLog();
+    }
     MaintenanceSchedule jumped = createSchedule(Duration.ZERO);
     var exact =
         new MaintenanceSchedule(
-            jumped.maintainer(), jumped.config(), () -> source.getNow().minus(INTERVAL));
+            jumped.maintainer(),
+            jumped.config(),
+            () -> source.getNow().minus(INTERVAL.multipliedBy(3)));
 
-    Backup backup = exact.applyRetention(createMaintainer().compactLog(source.openBackup()));
+    Backup backup = exact.applyRetention(source.openBackup());
 
-    assertThat(backup.getEarliestTs()).isEqualTo(getTimestamp(5));
-  }
-
-  /** Expected to fail: without a compactor's record, a short jump looks like elapsed time. */
-  @Test
-  void knownIssueShortJumpOfEveryClockWhileNoCompactorRunsExpiresATimeEarly() {
-    runIntervals(4, Duration.ZERO);
-    source.advanceTime(INTERVAL);
-
-    // 25 s have elapsed after this interval, so the retention of 20 s includes second 5.
-    long earliestTs = runIntervals(1, Duration.ZERO).getEarliestTs();
-
-    assertThatThrownBy(() -> assertThat(earliestTs).isEqualTo(getTimestamp(5)))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: " + getTimestamp(10));
+    assertThat(backup.getEarliestTs()).isEqualTo(getTimestamp(15));
   }
 
   @Test
@@ -167,7 +150,7 @@ class RetentionTest extends MaintenanceFixture {
 
   @Test
   void jumpOfTheStorageClockGivesUpNoTimeEarly() {
-    runIntervals(4, Duration.ZERO);
+    runIntervals(6, Duration.ZERO);
     storageOffset = JUMP;
 
     assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(5));
@@ -290,13 +273,14 @@ class RetentionTest extends MaintenanceFixture {
     overwriteObject(backup.window().getCompactedLogs(0).getManifestName(), null);
     MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
     List<Long> earliestTimes = new ArrayList<>();
-    for (int index = 0; index < 4; index++) {
+    for (int index = 0; index < 6; index++) {
       source.runWorkload(5, 1);
       earliestTimes.add(schedule.runLogStep(source.openBackup()).getEarliestTs());
     }
 
     assertThat(earliestTimes)
-        .containsExactly(START_TS, START_TS, getTimestamp(10), getTimestamp(15));
+        .containsExactly(
+            START_TS, START_TS, START_TS, getTimestamp(5), getTimestamp(10), getTimestamp(15));
     compactLog();
     source.assertWindowIsExact();
   }

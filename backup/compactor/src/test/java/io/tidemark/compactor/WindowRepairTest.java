@@ -17,7 +17,6 @@ import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.BackupLocation;
 import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.WindowRepair;
-import io.tidemark.catalog.window.WindowTransitions;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import java.nio.file.Path;
@@ -87,7 +86,7 @@ class WindowRepairTest extends MaintenanceFixture {
     // Release 0.5.0 leaves no marker.
     overwriteObject(
         WindowRepair.getDeletionMarkerName(
-            WindowTransitions.listNamedDirectories(source.openBackup().window()).getLast()),
+            StoredDirectory.listNamedDirectories(source.openBackup().window()).getLast()),
         null);
     overwriteObject(source.layout.getWindowName(), null);
 
@@ -104,7 +103,7 @@ class WindowRepairTest extends MaintenanceFixture {
     compactLog();
     source.runWorkload(1, 2);
     String logDirectory =
-        WindowTransitions.listNamedDirectories(source.openBackup().window()).getLast();
+        StoredDirectory.listNamedDirectories(source.openBackup().window()).getLast();
     store.deleteObjects(
         List.of(WindowRepair.getDeletionMarkerName(logDirectory), source.layout.getWindowName()));
 

@@ -1,8 +1,10 @@
 package io.tidemark.archive.window;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.api.IncarnationId;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.StateObject;
 import io.tidemark.archive.encryption.Encryption;
@@ -20,30 +22,44 @@ import io.tidemark.storage.StoredObject;
 import java.util.Optional;
 
 /**
- * One version of an incarnation's window object.
+ * An incarnation's window object. It is in clear, and in an encrypted backup it has a tag over all
+ * of its content and its location.
  *
- * @param etag the condition for replacing this version
+ * @param isTrusted false if the reader has a keyset that does not authenticate the object. Release
+ *     0.6.0 may have written it, the backup may have been moved, or somebody may have edited it,
+ *     and nothing tells these apart.
  */
-public record StoredWindow(Window window, String etag) {
+public record StoredWindow(Window window, boolean isTrusted) {
   /** Ends the message about a missing or damaged window. */
   public static final String REPAIR_HINT = "rebuild it with 'tidemark backup repair'";
 
-  /** Reads the window object, which does not exist until maintenance first runs. */
+  /** Reads the object without checking its tag. Nothing may be deleted because of the result. */
   public static Optional<StoredWindow> readWindow(ObjectStore store, BackupLayout layout) {
-    return openObject(store, layout)
-        .readVersion()
-        .map(version -> new StoredWindow(version.value(), version.etag()));
+    return readWindow(store, layout, Encryption.NONE);
   }
 
-  public static StateObject<Window> openObject(ObjectStore store, BackupLayout layout) {
+  /** Reads the window object, which may not exist until maintenance first runs. */
+  public static Optional<StoredWindow> readWindow(
+      ObjectStore store, BackupLayout layout, Encryption encryption) {
+    return openObject(store, layout, encryption).readValue();
+  }
+
+  /** Returns the object for updates. It tags what it writes, so that must be trusted. */
+  public static StateObject<StoredWindow> openObject(
+      ObjectStore store, BackupLayout layout, Encryption encryption) {
     return new StateObject<>(
         store,
         layout.getWindowName(),
-        object -> decodeWindow(store, layout, object),
-        window -> encodeWindow(layout.incarnation(), window));
+        object -> decodeWindow(store, layout, encryption, object),
+        stored -> stored.encodeWindow(store, layout, encryption));
   }
 
-  private static Window decodeWindow(ObjectStore store, BackupLayout layout, StoredObject object) {
+  public static StoredWindow ofTrusted(Window window) {
+    return new StoredWindow(window, /* isTrusted= */ true);
+  }
+
+  private static StoredWindow decodeWindow(
+      ObjectStore store, BackupLayout layout, Encryption encryption, StoredObject object) {
     String name = layout.getWindowName();
     FileFooter footer = decodeFooter(store, name, object);
     if (!footer.getIncarnation().equals(layout.incarnation().value())
@@ -52,7 +68,29 @@ public record StoredWindow(Window window, String etag) {
           name,
           "is not a window of incarnation %s; %s".formatted(layout.incarnation(), REPAIR_HINT));
     }
-    return relocateNames(layout, footer.getWindow());
+    return new StoredWindow(
+        relocateNames(layout, footer.getWindow()),
+        encryption.findKeyset().isEmpty() || hasValidTag(store, layout, encryption, footer));
+  }
+
+  private static boolean hasValidTag(
+      ObjectStore store, BackupLayout layout, Encryption encryption, FileFooter footer) {
+    try {
+      var _ =
+          encryption.decrypt(
+              footer.getWindowTag().toByteArray(),
+              encodeAssociatedData(store, layout, footer.getWindow()));
+      return true;
+    } catch (KeysetException _) {
+      return false;
+    }
+  }
+
+  /** The URL tells a copy from its source. An ID in the bucket could be moved with the window. */
+  private static byte[] encodeAssociatedData(
+      ObjectStore store, BackupLayout layout, Window window) {
+    return Bytes.concat(
+        (store.getUrl() + layout.getWindowName() + "\0").getBytes(UTF_8), window.toByteArray());
   }
 
   private static Window relocateNames(BackupLayout layout, Window stored) {
@@ -88,15 +126,18 @@ public record StoredWindow(Window window, String etag) {
         && window.getSnapshots(0).getSnapshotTs() <= window.getEarliestTs();
   }
 
-  /** Returns the object's content. It has a random file ID, so that an ETag never repeats. */
-  public static byte[] encodeWindow(IncarnationId incarnation, Window window) {
-    checkArgument(
-        isWellFormed(window), "window has no snapshot at or before earliest_ts: %s", window);
-    var writer = new BlockFileWriter(incarnation, Encryption.NONE);
+  /** The content has a random file ID, so that an ETag never repeats. */
+  private byte[] encodeWindow(ObjectStore store, BackupLayout layout, Encryption encryption) {
+    checkState(isTrusted, "%s must be rebuilt before it is tagged", layout.getWindowName());
+    checkState(isWellFormed(window), "window has no snapshot at or before earliest_ts: %s", window);
     var footer = FileFooter.newBuilder().setWindow(window);
-    // A compactor of release 0.4.0 would ignore both fields, so it has to refuse the window.
-    return window.getPinsCount() > 0 || window.getIsDeleted()
-        ? writer.sealFile(footer, BlockFileWriter.EXTENDED_VERSION).content()
-        : writer.sealFile(footer).content();
+    if (encryption.isEnabled()) {
+      footer.setWindowTag(
+          ByteString.copyFrom(
+              encryption.encrypt(new byte[0], encodeAssociatedData(store, layout, window))));
+    }
+    return new BlockFileWriter(layout.incarnation(), Encryption.NONE)
+        .sealFile(footer, BlockFileWriter.EXTENDED_VERSION)
+        .content();
   }
 }

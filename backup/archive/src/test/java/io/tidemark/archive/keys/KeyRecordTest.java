@@ -29,7 +29,6 @@ import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.proto.Window;
-import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import java.io.IOException;
@@ -422,7 +421,10 @@ class KeyRecordTest {
     Window.Builder window = Window.newBuilder().setEarliestTs(1);
     window.addSnapshotsBuilder().setSnapshotTs(1).setManifestName(parent.getManifestName(1));
     store.putImmutable(
-        parent.getWindowName(), StoredWindow.encodeWindow(parent.incarnation(), window.build()));
+        parent.getWindowName(),
+        new BlockFileWriter(parent.incarnation(), Encryption.NONE)
+            .sealFile(FileFooter.newBuilder().setWindow(window))
+            .content());
     var whole = new ParentLink(parent.incarnation(), 5, /* hasAllRanges= */ true);
     var partial = new ParentLink(parent.incarnation(), 5, /* hasAllRanges= */ false);
 
@@ -489,7 +491,10 @@ class KeyRecordTest {
             .setEarliestTs(1)
             .addSnapshots(SnapshotEntry.newBuilder().setSnapshotTs(1).setManifestName(name));
     store.putImmutable(
-        LAYOUT.getWindowName(), StoredWindow.encodeWindow(LAYOUT.incarnation(), window.build()));
+        LAYOUT.getWindowName(),
+        new BlockFileWriter(LAYOUT.incarnation(), Encryption.NONE)
+            .sealFile(FileFooter.newBuilder().setWindow(window))
+            .content());
   }
 
   private String storeObject(Keyset keyset) {

@@ -2,8 +2,11 @@ package io.tidemark.catalog.window;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
@@ -17,11 +20,11 @@ import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.DeletedBackupException;
 import io.tidemark.catalog.Inventory;
+import io.tidemark.catalog.UnauthenticatedWindow;
 import io.tidemark.catalog.Usage;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
-import io.tidemark.storage.WriteResult;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -30,14 +33,17 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The uploads, window updates and deletes that change a published backup. */
 public final class BackupWrites {
+  private static final Logger logger = LoggerFactory.getLogger(BackupWrites.class);
   private static final int DELETE_BATCH_SIZE = 1000;
   private static final int PARALLEL_DELETES = 4;
   private static final int READ_BACK_BYTES = 4 << 20;
   private static final int PARALLEL_READ_BACKS = 8;
-  private static final RetryPolicy RETRY_POLICY =
+  static final RetryPolicy RETRY_POLICY =
       // Throttling by S3 can last tens of seconds.
       RetryPolicy.ofBackoff(Duration.ofMillis(20), Duration.ofSeconds(2))
           .withJitter(0.5, 1.5)
@@ -100,7 +106,23 @@ public final class BackupWrites {
 
   /** As {@link #updateWindow}, but does not open the result. */
   public static void applyTransition(Backup backup, UnaryOperator<Window> transition) {
-    RETRY_POLICY.runWithRetries(() -> compareAndSetWindow(backup, transition));
+    openWindow(backup)
+        .updateValue(RETRY_POLICY, stored -> decideWindow(backup, stored, transition));
+  }
+
+  /**
+   * Returns {@code backup} with a trusted window, from which times may be given up. It first
+   * rebuilds and tags a stored window that the keyset does not authenticate.
+   */
+  public static Backup authenticateWindow(Backup backup) {
+    Backup result =
+        backup.isWindowTrusted() ? backup : updateWindow(backup, UnaryOperator.identity());
+    if (!result.isWindowTrusted()) {
+      throw new UnavailableException(
+          backup.layout().getWindowName()
+              + " was replaced by a process without this keyset, or of release 0.6.0");
+    }
+    return result;
   }
 
   /** Names {@code log} in the window, after finding its objects through the same store. */
@@ -120,52 +142,57 @@ public final class BackupWrites {
     return Backup.open(backup.store(), backup.layout(), backup.encryption());
   }
 
-  private static void compareAndSetWindow(Backup backup, UnaryOperator<Window> transition) {
+  private static Optional<StoredWindow> decideWindow(
+      Backup backup, Optional<StoredWindow> stored, UnaryOperator<Window> transition) {
     BackupLayout layout = backup.layout();
-    Optional<StoredWindow> stored = StoredWindow.readWindow(backup.store(), layout);
     Window current =
         stored
-            .map(StoredWindow::window)
+            .map(
+                found -> found.isTrusted() ? found.window() : rebuildWindow(backup, found.window()))
             .orElseGet(() -> Backup.createInitialWindow(layout, backup.checkpoint()));
     if (current.getIsDeleted()) {
       throw new DeletedBackupException(layout);
     }
     Window next = transition.apply(current);
-    if (next.equals(current)) {
-      return;
+    if (stored.isEmpty() && next.equals(current)) {
+      return stored;
     }
     if (stored.isEmpty() && !current.equals(backup.window())) {
       // A new window would omit the existing logs and snapshots.
       throw new DamagedObjectException(
           layout.getWindowName(), "has been deleted; " + StoredWindow.REPAIR_HINT);
     }
-    writeWindow(backup, next, stored.map(StoredWindow::etag));
+    return Optional.of(StoredWindow.ofTrusted(next));
+  }
+
+  private static Window rebuildWindow(Backup backup, Window unauthenticated) {
+    Window rebuilt = UnauthenticatedWindow.rebuildWindow(backup, unauthenticated);
+    logger.warn(
+        "Rebuilt {}, which the keyset did not authenticate. Its earliest time was {} and is now {}",
+        backup.layout().getWindowName(),
+        Timestamps.format(unauthenticated.getEarliestTs()),
+        Timestamps.format(rebuilt.getEarliestTs()));
+    // An interrupted deletion can leave logs before the first snapshot.
+    return WindowTransitions.raiseEarliestTs(rebuilt, rebuilt.getEarliestTs());
   }
 
   /**
    * Makes one attempt to replace the window whose ETag is {@code etag}, or to create it if that is
    * empty. Throws {@link UnavailableException} unless storage accepts the write.
+   *
+   * @param window must not derive from an unauthenticated one
    */
   public static void writeWindow(Backup backup, Window window, Optional<String> etag) {
-    String name = backup.layout().getWindowName();
-    byte[] content = StoredWindow.encodeWindow(backup.layout().incarnation(), window);
-    WriteResult result =
-        etag.isPresent()
-            ? backup.store().replaceObject(name, content, etag.get())
-            : backup.store().createObject(name, content);
-    checkAccepted(name, result);
+    openWindow(backup).writeVersion(StoredWindow.ofTrusted(window), etag);
   }
 
-  /** Throws {@link UnavailableException} unless storage has accepted the write of {@code name}. */
-  public static void checkAccepted(String name, WriteResult result) {
-    switch (result) {
-      case WriteResult.Accepted _ -> {}
-      case WriteResult.Rejected _ ->
-          throw new UnavailableException(name + " was changed concurrently");
-      case WriteResult.Unknown(Exception cause) ->
-          throw new UnavailableException(
-              "update of %s has an unknown outcome: %s".formatted(name, cause.getMessage()), cause);
+  private static StateObject<StoredWindow> openWindow(Backup backup) {
+    if (backup.checkpoint().task().encrypted() && !backup.encryption().isEnabled()) {
+      throw new KeysetException(
+          "cannot change %s of an encrypted backup without its keyset; pass --encryption-keyset"
+              .formatted(backup.layout().getWindowName()));
     }
+    return StoredWindow.openObject(backup.store(), backup.layout(), backup.encryption());
   }
 
   public static Usage deleteObjects(ObjectStore store, Stream<ObjectSummary> objects) {

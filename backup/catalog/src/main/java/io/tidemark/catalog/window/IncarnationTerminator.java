@@ -9,17 +9,33 @@ import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.Pin;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
-import io.tidemark.catalog.DeletedBackupException;
+import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.Usage;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Closes and deletes one incarnation through its storage alone. Each step can be repeated. */
-public record IncarnationTerminator(ObjectStore store, BackupLayout layout) {
+/**
+ * Closes and deletes one incarnation through its storage alone. Each step can be repeated.
+ *
+ * @param encryption without its keyset, an encrypted incarnation keeps its pin in its parent
+ */
+public record IncarnationTerminator(ObjectStore store, BackupLayout layout, Encryption encryption) {
+  /** Ends an incarnation that is unencrypted, or whose keyset is lost. */
+  public IncarnationTerminator(ObjectStore store, BackupLayout layout) {
+    this(store, layout, Encryption.NONE);
+  }
+
   /**
    * Ends the incarnation as a removal does, and keeps its data.
    *
@@ -31,7 +47,7 @@ public record IncarnationTerminator(ObjectStore store, BackupLayout layout) {
         new CheckpointStore(store, layout)
             .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, observed));
     new FinalCheckpoint(store, layout).createCopy(closed);
-    Pins.releasePin(store, closed.task());
+    Pins.releasePin(store, closed.task(), encryption);
     return closed;
   }
 
@@ -48,26 +64,64 @@ public record IncarnationTerminator(ObjectStore store, BackupLayout layout) {
   /** Deletes the snapshots, logs and segments, under the conditions of {@link #planDeletion}. */
   @CanIgnoreReturnValue
   public Usage deleteIncarnation() {
+    // Read first, so that the check covers each of them.
+    List<Pin> unneededPins = Pins.listStoredPins(store, layout);
     Checkpoint checkpoint = checkDeletable();
     // Without this right the window would record a deletion that cannot follow.
     store.deleteObjects(List.of(layout.generateProbeName()));
-    // An incarnation that has ended unpublished has no window, and can have no child.
+    // An incarnation that has ended unpublished can have no child.
     if (checkpoint.publication().isPresent()) {
-      Pins.releasePins(store, layout);
-      markDeleted();
+      markDeleted(unneededPins);
     }
-    Pins.releasePin(store, checkpoint.task());
     listDataDirectories().forEach(store::deleteTemporaryFiles);
-    return BackupWrites.deleteObjects(store, listDataObjects());
+    Usage deleted = BackupWrites.deleteObjects(store, listDataObjects());
+    Pins.releasePin(store, checkpoint.task(), encryption);
+    return deleted;
   }
 
-  /** The write is conditional, so either a concurrent pin or this deletion fails. */
-  private void markDeleted() {
-    try {
-      BackupWrites.applyTransition(
-          Backup.open(store, layout, Encryption.NONE), WindowTransitions::markDeleted);
-    } catch (DeletedBackupException _) {
-      // An earlier attempt has landed.
+  /**
+   * The write is conditional, so either a concurrent pin or this deletion fails. It gives up
+   * everything, so an unauthenticated window needs no rebuilding.
+   */
+  private void markDeleted(List<Pin> unneededPins) {
+    StoredWindow.openObject(store, layout, encryption)
+        .updateValue(
+            BackupWrites.RETRY_POLICY,
+            stored -> {
+              Window current =
+                  stored
+                      .map(StoredWindow::window)
+                      .orElseGet(() -> Backup.open(store, layout, encryption).window());
+              return Optional.of(
+                  StoredWindow.ofTrusted(
+                      WindowTransitions.markDeleted(
+                          WindowTransitions.removePins(current, unneededPins))));
+            });
+  }
+
+  /**
+   * Throws {@link KeysetException} unless {@code encryption} is that of the incarnation. Only with
+   * it can a deletion tell whether an edit hides a child.
+   */
+  public void checkKeyset() {
+    if (!encryption.isEnabled()
+        && new BackupCatalog(store).readCheckpoint(layout).task().encrypted()) {
+      throw new KeysetException(
+          "incarnation %s is encrypted; pass --encryption-keyset".formatted(layout.incarnation()));
+    }
+    // The checkpoint's flag can be edited, so a manifest decides.
+    for (String directory : store.listDirectories(layout.getSnapshotRootDirectory())) {
+      for (ObjectSummary manifest :
+          StoredDirectory.listByPrefix(
+                  store, layout.getSnapshotRootDirectory() + directory + "/manifest")
+              .toList()) {
+        try {
+          var _ = BlockFileReader.download(store, manifest.name(), encryption);
+          return;
+        } catch (DamagedObjectException _) {
+          // A damaged backup can be deleted too.
+        }
+      }
     }
   }
 
@@ -79,7 +133,7 @@ public record IncarnationTerminator(ObjectStore store, BackupLayout layout) {
           "incarnation %s is %s; end it first with 'tidemark task remove', or with 'tidemark backup close' if its cluster is lost"
               .formatted(layout.incarnation(), checkpoint.getState()));
     }
-    WindowTransitions.checkUnpinned(Pins.listNeededPins(store, layout), Long.MAX_VALUE);
+    WindowTransitions.checkUnpinned(Pins.listNeededPins(store, layout, encryption), Long.MAX_VALUE);
     return checkpoint;
   }
 

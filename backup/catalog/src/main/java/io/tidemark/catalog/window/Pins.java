@@ -5,6 +5,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.catalog.Backup;
@@ -34,30 +35,28 @@ public final class Pins {
 
   /**
    * Removes the pin of {@code child} from its parent, if it has one that it can never need again.
+   * The caller maintains, closes or deletes that child.
    */
-  public static void releasePin(ObjectStore store, TaskDescriptor child) {
+  public static void releasePin(ObjectStore store, TaskDescriptor child, Encryption encryption) {
+    if (child.parent().isEmpty()) {
+      return;
+    }
+    var parent = new BackupLayout(child.name(), child.parent().get().incarnation());
     try {
-      child
-          .parent()
-          .ifPresent(
-              link -> releasePins(store, new BackupLayout(child.name(), link.incarnation())));
-    } catch (DamagedBackupException e) {
+      List<Pin> released =
+          listStoredPins(store, parent).stream()
+              .filter(pin -> pin.getChild().equals(child.incarnation().value()))
+              .filter(pin -> !Descendants.needsParent(store, getChild(parent, pin), encryption))
+              .toList();
+      if (!released.isEmpty()) {
+        BackupWrites.applyTransition(
+            Backup.open(store, parent, encryption),
+            window -> WindowTransitions.removePins(window, released));
+      }
+    } catch (DamagedBackupException | KeysetException e) {
       // A repair of the parent's window keeps only the pins that are needed.
       logger.warn(
           "Cannot release the pin of incarnation {}: {}", child.incarnation(), e.getMessage());
-    }
-  }
-
-  /** Removes each pin of {@code parent} whose child can never need it again. */
-  public static void releasePins(ObjectStore store, BackupLayout parent) {
-    List<Pin> released =
-        listStoredPins(store, parent).stream()
-            .filter(pin -> !isNeeded(store, parent, pin))
-            .toList();
-    if (!released.isEmpty()) {
-      BackupWrites.applyTransition(
-          Backup.open(store, parent, Encryption.NONE),
-          window -> WindowTransitions.removePins(window, released));
     }
   }
 
@@ -66,11 +65,13 @@ public final class Pins {
    *
    * @throws DamagedBackupException if a child may need a time that no object records
    */
-  public static List<Pin> listNeededPins(ObjectStore store, BackupLayout parent) {
+  public static List<Pin> listNeededPins(
+      ObjectStore store, BackupLayout parent, Encryption encryption) {
     List<Pin> pins =
         Stream.concat(
-                listStoredPins(store, parent).stream().filter(pin -> isNeeded(store, parent, pin)),
-                Descendants.listNeededPins(store, parent).stream())
+                listStoredPins(store, parent).stream()
+                    .filter(pin -> isNeeded(store, getChild(parent, pin), encryption)),
+                Descendants.listNeededPins(store, parent, encryption).stream())
             .distinct()
             .toList();
     List<String> unknown = Descendants.describeUnknownChildren(store, parent, pins);
@@ -80,14 +81,22 @@ public final class Pins {
     return pins;
   }
 
-  private static List<Pin> listStoredPins(ObjectStore store, BackupLayout parent) {
+  static List<Pin> listStoredPins(ObjectStore store, BackupLayout parent) {
     return StoredWindow.readWindow(store, parent)
         .map(stored -> stored.window().getPinsList())
         .orElse(List.of());
   }
 
-  private static boolean isNeeded(ObjectStore store, BackupLayout parent, Pin pin) {
-    return Descendants.needsParent(
-        store, new BackupLayout(parent.task(), new IncarnationId(pin.getChild())));
+  /** With a keyset, an unpublished or unauthenticated child keeps its pin until it releases it. */
+  private static boolean isNeeded(ObjectStore store, BackupLayout child, Encryption encryption) {
+    return Descendants.needsParent(store, child, encryption)
+        || (encryption.isEnabled()
+            && StoredWindow.readWindow(store, child, encryption)
+                .filter(StoredWindow::isTrusted)
+                .isEmpty());
+  }
+
+  private static BackupLayout getChild(BackupLayout parent, Pin pin) {
+    return new BackupLayout(parent.task(), new IncarnationId(pin.getChild()));
   }
 }

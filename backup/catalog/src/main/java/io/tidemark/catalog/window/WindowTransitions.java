@@ -3,7 +3,6 @@ package io.tidemark.catalog.window;
 import com.google.common.collect.Iterables;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
-import io.tidemark.archive.proto.ClockStep;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
@@ -12,14 +11,12 @@ import io.tidemark.archive.proto.Window;
 import io.tidemark.catalog.StoredDirectory;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * The pure functions that decide every change of a window. Each is idempotent, and returns its
@@ -30,7 +27,6 @@ import java.util.stream.Stream;
  * named again.
  */
 public final class WindowTransitions {
-  public static final int MAX_CLOCK_STEPS = 64;
 
   private WindowTransitions() {}
 
@@ -120,24 +116,9 @@ public final class WindowTransitions {
     return next.build();
   }
 
-  /** Sets the flush interval and adds {@code steps}, for whoever counts the retention. */
-  public static Window recordTiming(
-      Window window, long flushIntervalMillis, List<ClockStep> steps) {
-    List<ClockStep> newestFirst =
-        Stream.concat(window.getClockStepsList().stream(), steps.stream())
-            .filter(step -> step.getObservedTs() > window.getEarliestTs())
-            .distinct()
-            .sorted(
-                Comparator.comparingLong(ClockStep::getObservedTs)
-                    .thenComparingLong(ClockStep::getStepMillis)
-                    .reversed())
-            .limit(MAX_CLOCK_STEPS)
-            .toList();
-    return window.toBuilder()
-        .setFlushIntervalMillis(flushIntervalMillis)
-        .clearClockSteps()
-        .addAllClockSteps(newestFirst.reversed())
-        .build();
+  /** Sets the flush interval, for whoever counts the retention. */
+  public static Window setFlushInterval(Window window, long flushIntervalMillis) {
+    return window.toBuilder().setFlushIntervalMillis(flushIntervalMillis).build();
   }
 
   /** Retires each of {@code directories} that the window has replaced without ever naming it. */
@@ -152,7 +133,7 @@ public final class WindowTransitions {
   /** Lists the directories that {@link #retireAbandonedDirectories} would retire. */
   public static List<StoredDirectory> listAbandonedDirectories(
       Window window, List<StoredDirectory> directories) {
-    Set<String> knownNames = new HashSet<>(listNamedDirectories(window));
+    Set<String> knownNames = new HashSet<>(StoredDirectory.listNamedDirectories(window));
     window.getRetirementsList().forEach(retirement -> knownNames.add(retirement.getDirectory()));
     return directories.stream()
         .filter(directory -> !knownNames.contains(directory.name()))
@@ -254,15 +235,6 @@ public final class WindowTransitions {
 
   public static long getNewestSnapshotTs(Window window) {
     return window.getSnapshotsList().getLast().getSnapshotTs();
-  }
-
-  /** Lists the directories of the snapshots and logs in use. */
-  public static List<String> listNamedDirectories(Window window) {
-    return Stream.concat(
-            window.getSnapshotsList().stream().map(SnapshotEntry::getManifestName),
-            window.getCompactedLogsList().stream().map(CompactedLogEntry::getManifestName))
-        .map(StoredDirectory::getDirectoryName)
-        .toList();
   }
 
   private static Retirement retireDirectory(String manifestName) {

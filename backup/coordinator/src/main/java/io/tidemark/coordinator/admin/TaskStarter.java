@@ -61,7 +61,6 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
               spec.name(), "pass --encryption-keyset, or choose another task name or --storage");
     }
     keyset.ifPresent(new KeyRecordStore(storage.store(), storage.getLayout())::createRecord);
-    storage.sealRetention();
 
     CheckpointStore checkpointStore = storage.openCheckpointStore();
     Checkpoint checkpoint =

@@ -28,9 +28,7 @@ record TaskUpdater(CoordinatorContext context) {
     TaskSpec spec = audit.runRequest(() -> updateRegistry(incarnation, request));
     // Maintenance takes the retention from storage, so an outdated registry cannot shorten it.
     TaskStorage storage = context.storages().getStorage(spec);
-    if (request.hasRetentionMillis()) {
-      storage.sealRetention();
-    }
+
     Optional<Duration> retention =
         storage
             .openCheckpointStore()
@@ -45,6 +43,9 @@ record TaskUpdater(CoordinatorContext context) {
                         : current)
             .task()
             .retention();
+    if (request.hasRetentionMillis()) {
+      storage.recordRetention();
+    }
     audit.recordAcknowledgement(
         storage,
         "retention %s, flush interval %s"

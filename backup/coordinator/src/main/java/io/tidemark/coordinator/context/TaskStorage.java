@@ -1,6 +1,8 @@
 package io.tidemark.coordinator.context;
 
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
 import io.tidemark.archive.UploadProbe;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
@@ -8,15 +10,22 @@ import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.keys.WriteKeySelector;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.archive.window.WindowContents;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StorageAccessException;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The objects of one incarnation. */
 public record TaskStorage(TaskSpec spec, ObjectStore store) {
+  private static final Logger logger = LoggerFactory.getLogger(TaskStorage.class);
+
   public BackupLayout getLayout() {
     return new BackupLayout(spec.name(), spec.incarnation());
   }
@@ -49,23 +58,55 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
     return new WriteKeySelector(this::store, getLayout(), loadEncryption());
   }
 
-  /** Creates the key record of an encrypted task if it is absent, and its sealed retention. */
+  /** Creates the key record of an encrypted task if it is absent. */
   public void restoreKeyRecord() {
     loadEncryption().findKeyset().ifPresent(new KeyRecordStore(store, getLayout())::restoreRecord);
-    openSealedRetention()
-        .ifPresent(seal -> seal.restoreRetention(Optional.ofNullable(spec.retention())));
   }
 
-  /** Records the retention of {@code spec} with the keyset, if the task is encrypted. */
-  public void sealRetention() {
-    openSealedRetention()
-        .ifPresent(seal -> seal.writeRetention(Optional.ofNullable(spec.retention())));
+  /**
+   * Stores the first window of an encrypted task, which authenticates its retention before any
+   * compactor has run. Each owner that completes the base snapshot stores its own manifest.
+   */
+  public void createWindow(String baseManifestName) {
+    Window initial = WindowContents.createInitialWindow(spec.startTs(), baseManifestName);
+    updateWindow(
+        stored -> readCheckpoint().publication().isEmpty() ? setRetention(initial) : stored);
   }
 
-  private Optional<SealedRetention> openSealedRetention() {
-    return loadEncryption()
-        .findKeyset()
-        .map(keyset -> new SealedRetention(store, getLayout(), keyset));
+  /**
+   * Records the retention of {@code spec} in the window of an encrypted task, if it is authentic.
+   */
+  public void recordRetention() {
+    try {
+      updateWindow(
+          stored ->
+              stored
+                  .filter(StoredWindow::isTrusted)
+                  .flatMap(found -> setRetention(found.window())));
+    } catch (DamagedBackupException e) {
+      logger.warn("The window of task {} keeps its retention: {}", spec.name(), e.getMessage());
+    }
+  }
+
+  private Optional<StoredWindow> setRetention(Window window) {
+    return Optional.of(
+        StoredWindow.ofTrusted(
+            WindowContents.setRetention(window, Optional.ofNullable(spec.retention()))));
+  }
+
+  private void updateWindow(UnaryOperator<Optional<StoredWindow>> transition) {
+    Encryption encryption = loadEncryption();
+    if (!encryption.isEnabled()) {
+      return;
+    }
+    try {
+      StoredWindow.openObject(store, getLayout(), encryption)
+          .updateValue(StateObject.BRIEF_RETRIES, transition);
+    } catch (StorageAccessException e) {
+      // The bucket policy of release 0.6.0 lets only a compactor write the window.
+      logger.warn(
+          "A compactor has to record the retention of task {}: {}", spec.name(), e.getMessage());
+    }
   }
 
   /** Returns whether an object exists. {@code relativeName} omits the incarnation's prefix. */

@@ -183,6 +183,13 @@ public final class BaseSnapshotDriver implements AutoCloseable {
   }
 
   private void finishSnapshot(String manifestName) {
+    // The retention may have changed during the snapshot.
+    context
+        .getRegistry()
+        .getCachedState()
+        .findTask(spec.incarnation())
+        .ifPresent(
+            task -> new TaskStorage(task.spec(), storage.store()).createWindow(manifestName));
     complete = true;
     manifestListener.accept(storage.getLayout().toRelativeName(manifestName));
   }

@@ -11,10 +11,11 @@ import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.PlaintextGuard;
-import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.keys.TaskKeyRecords;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
@@ -75,7 +76,7 @@ record Continuation(
   private static Optional<Duration> chooseRetention(Backup parent) {
     Optional<Duration> stated = parent.checkpoint().task().retention();
     Optional<Duration> retention =
-        SealedRetention.selectLonger(stated, Retentions.readMinRetention(parent));
+        Retentions.selectLonger(stated, Retentions.readMinRetention(parent));
     if (!retention.equals(stated)) {
       logger.warn(
           "The checkpoint of incarnation {} states a retention of {}, which the keyset does not authenticate. The new task's retention is {}; change it with 'tidemark task update'",
@@ -125,7 +126,6 @@ record Continuation(
     if (keysetPath != null) {
       Keyset keyset = parent.encryption().findKeyset().orElseThrow();
       new KeyRecordStore(store, layout).createRecord(keyset, link);
-      new SealedRetention(store, layout, keyset).restoreRetention(Optional.ofNullable(retention));
     }
     Checkpoint checkpoint =
         new CheckpointStore(store, layout)
@@ -164,9 +164,22 @@ record Continuation(
     var layout = new BackupLayout(task, child);
     try (ObjectStore store = ObjectStores.open(storageUrl)) {
       if (store.containsObject(layout.getCheckpointName())) {
-        new IncarnationTerminator(store, layout)
+        new IncarnationTerminator(store, layout, loadEncryption())
             .closeIncarnation(new BackupCatalog(store).readCheckpoint(layout));
       }
+    }
+  }
+
+  /** An abort must also work on a machine without the keyset. */
+  private Encryption loadEncryption() {
+    try {
+      return Encryption.load(keysetPath == null ? null : Path.of(keysetPath));
+    } catch (KeysetException e) {
+      logger.warn(
+          "Incarnation {} keeps its pin until 'tidemark backup delete' runs on it with the keyset: {}",
+          child,
+          e.getMessage());
+      return Encryption.NONE;
     }
   }
 }

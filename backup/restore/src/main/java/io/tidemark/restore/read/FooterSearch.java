@@ -11,7 +11,6 @@ import io.tidemark.archive.proto.Window;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.WindowRepair;
-import io.tidemark.catalog.window.WindowTransitions;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.DamagedSnapshotException;
@@ -63,7 +62,7 @@ final class FooterSearch {
   }
 
   private boolean hasUnnamedDirectories() {
-    Set<String> names = Set.copyOf(WindowTransitions.listNamedDirectories(backup.window()));
+    Set<String> names = Set.copyOf(StoredDirectory.listNamedDirectories(backup.window()));
     return StoredDirectory.listDirectories(backup).stream()
         .anyMatch(directory -> !names.contains(directory.name()));
   }

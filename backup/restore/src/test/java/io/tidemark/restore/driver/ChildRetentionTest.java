@@ -1,23 +1,25 @@
 package io.tidemark.restore.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.archive.encryption.KeyId;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.keys.SealedRetention;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.archive.window.WindowContents;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupLocation;
+import io.tidemark.catalog.Retentions;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import java.nio.file.Path;
@@ -46,8 +48,8 @@ class ChildRetentionTest {
     keyset = loadKeyset(directory.resolve("keyset.json"));
     store = ObjectStores.open("file://" + directory);
     new KeyRecordStore(store, layout).createRecord(keyset);
-    new SealedRetention(store, layout, keyset).writeRetention(Optional.of(RETENTION));
     writeCheckpoint(store, RETENTION);
+    recordRetention(keyset, RETENTION);
   }
 
   @AfterEach
@@ -64,7 +66,7 @@ class ChildRetentionTest {
     assertThat(planChild().retention()).isEqualTo(RETENTION);
   }
 
-  /** A coordinator of release 0.5.0 updates only the checkpoint. */
+  /** A coordinator that may not write the window updates only the checkpoint. */
   @Test
   void longerRetentionOfTheCheckpointApplies() {
     writeCheckpoint(store, Duration.ofDays(90));
@@ -73,48 +75,23 @@ class ChildRetentionTest {
   }
 
   @Test
-  void childKeepsEverythingIfTheKeyRecordIsMissingOrDamaged() {
-    store.deleteObjects(List.of(layout.getKeyRecordName()));
+  void childKeepsEverythingIfTheWindowIsEditedOrMissing() {
+    recordRetention(Encryption.NONE, Duration.ofSeconds(1));
+    assertThat(planChild().retention()).isNull();
+
+    store.deleteObjects(List.of(layout.getWindowName(), layout.getKeyRecordName()));
     assertThat(planChild().retention()).isNull();
 
     store.putImmutable(layout.getKeyRecordName(), new byte[100]);
-    assertThat(planChild().retention()).isNull();
+    assertThat(Retentions.readMinRetention(Backup.open(store, layout, keyset))).isEmpty();
   }
 
-  /** Expected to fail: storage alone cannot show that a newer key record has existed. */
-  @Test
-  void knownIssueChildTakesAReplayedEarlierRetention() {
-    byte[] earlierRecord = store.getObject(layout.getKeyRecordName()).orElseThrow().content();
-    Duration expected = Duration.ofDays(90);
-    new SealedRetention(store, layout, keyset).writeRetention(Optional.of(expected));
-    store.deleteObjects(List.of(layout.getKeyRecordName()));
-    store.putImmutable(layout.getKeyRecordName(), earlierRecord);
-
-    Duration retention = planChild().retention();
-
-    assertThatThrownBy(() -> assertThat(retention).isEqualTo(expected))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: 720H");
-  }
-
-  @Test
-  void ownerMovesTheSealedRetentionOffARetiredKey() {
-    KeyId retiredKeyId = keyset.getPrimaryKeyId();
-    Keysets.rotateKeyset(keyset.getFile());
-    Path rotatedFile = directory.resolve("rotated.json");
-    assertThat(keyset.getFile().toFile().renameTo(rotatedFile.toFile())).isTrue();
-    keyset = loadKeyset(rotatedFile);
-    var records = new KeyRecordStore(store, layout);
-    records.addKey(keyset);
-    records.retireKey(retiredKeyId);
-
-    new SealedRetention(store, layout, keyset).restoreRetention(Optional.of(Duration.ofDays(1)));
-
-    assertThat(
-            KeyId.findInCiphertext(records.readRecord().orElseThrow().getRetention().toByteArray()))
-        .contains(keyset.getPrimaryKeyId());
-    writeCheckpoint(store, Duration.ofSeconds(1));
-    assertThat(planChild().retention()).isEqualTo(RETENTION);
+  private void recordRetention(Encryption encryption, Duration retention) {
+    Window window =
+        WindowContents.setRetention(
+            Backup.open(store, layout, keyset).window(), Optional.of(retention));
+    StoredWindow.openObject(store, layout, encryption)
+        .updateValue(StateObject.BRIEF_RETRIES, _ -> Optional.of(StoredWindow.ofTrusted(window)));
   }
 
   private static Keyset loadKeyset(Path file) {

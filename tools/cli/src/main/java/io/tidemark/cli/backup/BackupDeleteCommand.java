@@ -1,8 +1,11 @@
 package io.tidemark.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditLog;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.Usage;
 import io.tidemark.catalog.window.IncarnationTerminator;
@@ -27,14 +30,28 @@ final class BackupDeleteCommand extends BaseCommand {
   @Option(names = "--yes", description = "Delete the data. This cannot be undone.")
   private boolean isConfirmed;
 
+  @Option(
+      names = "--lost-keyset",
+      description =
+          "Delete an encrypted incarnation without its keyset. An edit of the bucket can then hide a child that needs it.")
+  private boolean isKeysetLost;
+
   @Override
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
       BackupLayout layout = backupOptions.createSelector(store).selectOnly();
-      var end = new IncarnationTerminator(store, layout);
+      var end =
+          new IncarnationTerminator(
+              store, layout, isKeysetLost ? Encryption.NONE : backupOptions.loadEncryption());
+      if (!isKeysetLost) {
+        checkKeyset(end);
+      }
       Usage usage = end.planDeletion();
       printProgress(
-          "Restorable now: " + new BackupCatalog(store).summarizeBackup(layout).describeWindow());
+          "Restorable now: "
+              + new BackupCatalog(store)
+                  .summarizeBackup(layout, end.encryption())
+                  .describeWindow());
       if (isConfirmed) {
         // Recorded first, because a command that is killed may already have taken effect.
         new AuditLog(store, layout)
@@ -50,6 +67,15 @@ final class BackupDeleteCommand extends BaseCommand {
                   usage.objectCount(),
                   usage.storedBytes(),
                   layout.incarnation()));
+    }
+  }
+
+  private static void checkKeyset(IncarnationTerminator terminator) {
+    try {
+      terminator.checkKeyset();
+    } catch (KeysetException e) {
+      throw new InvalidInputException(
+          e.getMessage() + ". If the keyset is lost, add --lost-keyset", e);
     }
   }
 }

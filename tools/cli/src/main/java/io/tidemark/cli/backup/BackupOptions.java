@@ -39,6 +39,10 @@ public final class BackupOptions extends StorageOption {
     return task;
   }
 
+  Encryption loadEncryption() {
+    return Encryption.load(keysetFile);
+  }
+
   public Optional<IncarnationId> getIncarnation() {
     return Optional.ofNullable(incarnation);
   }
@@ -69,7 +73,8 @@ public final class BackupOptions extends StorageOption {
   }
 
   public IncarnationSelector createSelector(ObjectStore store) {
-    var selector = new IncarnationSelector(store, getStorageUrl(), task, getIncarnation());
+    var selector =
+        new IncarnationSelector(store, getStorageUrl(), task, getIncarnation(), loadEncryption());
     checkView(selector);
     return selector;
   }
@@ -94,8 +99,7 @@ public final class BackupOptions extends StorageOption {
 
   /** As {@link #openBackup(ObjectStore)}, but never chooses between a parent and its child. */
   Backup openOnlyBackup(ObjectStore store) {
-    return Backup.open(
-        store, createSelector(store).selectOnlyPublished(), Encryption.load(keysetFile));
+    return Backup.open(store, createSelector(store).selectOnlyPublished(), loadEncryption());
   }
 
   /**
@@ -111,6 +115,6 @@ public final class BackupOptions extends StorageOption {
   /** Opens the incarnation of the period from {@code fromTs} to {@code toTs}. */
   Backup openBackup(ObjectStore store, OptionalLong fromTs, OptionalLong toTs) {
     return Backup.open(
-        store, createSelector(store).selectForPeriod(fromTs, toTs), Encryption.load(keysetFile));
+        store, createSelector(store).selectForPeriod(fromTs, toTs), loadEncryption());
   }
 }

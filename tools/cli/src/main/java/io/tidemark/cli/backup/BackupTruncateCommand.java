@@ -9,6 +9,8 @@ import io.tidemark.compactor.BackupMaintainer;
 import io.tidemark.compactor.BackupMaintainer.TruncationPlan;
 import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.storage.ObjectStore;
+import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -46,10 +48,11 @@ final class BackupTruncateCommand extends MaintenanceCommand {
   private boolean isConfirmed;
 
   @Option(
-      names = "--accept-unsealed-retention",
+      names = "--retention",
+      paramLabel = "DURATION",
       description =
-          "If the keyset authenticates no retention, as for an encrypted backup of release 0.5.0, obey the one in the cleartext checkpoint.")
-  private boolean acceptsUnsealedRetention;
+          "The retention to obey, or 0s for none. Required if the keyset authenticates none, as in a backup that was moved. It never shortens a stored one.")
+  private Optional<Duration> assumedRetention = Optional.empty();
 
   @Override
   protected void execute() {
@@ -57,7 +60,7 @@ final class BackupTruncateCommand extends MaintenanceCommand {
       // The time never selects the incarnation: a typo in it must not truncate a different one.
       Backup backup = backupOptions.openOnlyBackup(store);
       BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
-      TruncationPlan plan = maintainer.planTruncation(backup, beforeTs, acceptsUnsealedRetention);
+      TruncationPlan plan = maintainer.planTruncation(backup, beforeTs, assumedRetention);
       if (isConfirmed) {
         runMaintenance(maintainer, backup, current -> truncateBackup(maintainer, current, plan));
       } else {
@@ -72,7 +75,7 @@ final class BackupTruncateCommand extends MaintenanceCommand {
     auditLog.recordLocalCommand(
         "backup truncate", "raising the earliest time to " + Timestamps.format(plan.earliestTs()));
     try {
-      return maintainer.truncateWindow(backup, beforeTs, acceptsUnsealedRetention);
+      return maintainer.truncateWindow(backup, beforeTs, assumedRetention);
     } catch (InvalidInputException e) {
       auditLog.recordLocalCommand("backup truncate", "refused: " + e.getMessage());
       throw e;
