@@ -16,6 +16,7 @@ import io.tidemark.api.feed.Predecessor;
 import io.tidemark.api.feed.RegionWatermark;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.protocol.LateCommits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -141,8 +142,9 @@ class WatermarkTest extends GroupTestBase {
     assertThat(narrowed.predecessors()).map(Predecessor::range).containsExactly(RIGHT);
     assertThat(narrowed.releasedRegions().getFirst().predecessors()).isEmpty();
 
-    narrowed = second.machine().raiseRetention(whole, 75);
-    second.applyCommands(createRetention(75, 0));
+    long retentionTs = Timestamps.plus(75, LateCommits.EXTRA_EPOCH_RETENTION);
+    narrowed = second.machine().raiseRetention(whole, retentionTs);
+    second.applyCommands(createRetention(retentionTs, 0));
     second.applyCommands(createClose(90));
     Watermark expected = second.machine().readWatermark();
     assertThat(narrowed.predecessors()).isEqualTo(expected.predecessors());
