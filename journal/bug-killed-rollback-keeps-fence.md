@@ -1,6 +1,6 @@
 # A killed rollback leaves its ranges read-only
 
-**Open.** Release 0.5.0 documented it as a limit. A model that reviewed the manual listed it as a hang.
+**Open** when this was written, and [fixed since](abandoned-rollback.md). Release 0.5.0 documented it as a limit. A model that reviewed the manual listed it as a hang.
 
 **How it shows.** Writes to the ranges fail until an operator runs the command again, or with `--abort`. Reads and the backup go on.
 

@@ -1,6 +1,6 @@
 # A rollback neither finishes nor aborts after two disks went back
 
-**Open.** Found by a model that tested the core, in 2 of 3 tries. Two controls passed.
+**Open** when this was written, and [fixed since](rollback-after-lost-entries.md). Found by a model that tested the core, in 2 of 3 tries. Two controls passed.
 
 **How it showed.** Two disks of a group went back by 0.3 s after another group had chosen the commit timestamp, and the command was killed. A resumption
 exited 1 with `is not prepared for commit_ts`, and `--abort` with `already committing`. The group's range stayed unreadable, all ranges of the

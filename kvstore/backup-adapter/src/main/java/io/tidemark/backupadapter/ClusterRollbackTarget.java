@@ -14,6 +14,7 @@ import io.tidemark.api.Route;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.RollbackFence;
 import io.tidemark.api.proto.RollbackInfo;
@@ -25,10 +26,6 @@ import io.tidemark.client.KeyValue;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.admin.RollbackAdmin;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.placement.metadata.GroupAssignment;
-import io.tidemark.placement.metadata.GroupTable;
-import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.ReadAheadIterator;
@@ -37,12 +34,10 @@ import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A live Tidemark cluster as the target of a rollback. */
@@ -61,14 +56,14 @@ final class ClusterRollbackTarget implements RollbackTarget {
   private final ChannelPool channels;
   private final TidemarkClient client;
   private final Duration timeout;
-  private final Document<GroupTable> groupTable;
+  private final ClusterRestoreTarget restoreTarget;
 
   ClusterRollbackTarget(ClusterConfig config, MetadataClient metadata) {
     this.metadata = metadata;
     channels = new ChannelPool(config);
     client = TidemarkClient.connect(config, channels);
     timeout = config.client().operationTimeout();
-    groupTable = StoreMetadata.of(metadata).getGroupTable();
+    restoreTarget = new ClusterRestoreTarget(client, config, metadata, channels);
   }
 
   @Override
@@ -159,6 +154,16 @@ final class ClusterRollbackTarget implements RollbackTarget {
   }
 
   @Override
+  public long countStagedWrites(String rollbackId, CommitPlan plan) {
+    return client
+        .getRollbackAdmin(rollbackId)
+        .runStep(plan.groups(), RollbackStep.newBuilder())
+        .stream()
+        .mapToLong(RollbackProgress::getStagedWriteCount)
+        .sum();
+  }
+
+  @Override
   public void prepareRollback(String rollbackId, CommitPlan plan) {
     var _ =
         client
@@ -186,7 +191,8 @@ final class ClusterRollbackTarget implements RollbackTarget {
     for (long pendingCount = Long.MAX_VALUE; pendingCount > 0; ) {
       long previousCount = pendingCount;
       pendingCount =
-          poller.pollUntil(() -> countPendingChunks(admin, plan), count -> count < previousCount);
+          poller.pollUntil(
+              () -> countPendingChunks(admin, plan, commitTs), count -> count < previousCount);
       if (pendingCount >= previousCount) {
         throw new UnavailableException(
             "the groups have stopped with %d chunks to apply".formatted(pendingCount));
@@ -200,10 +206,17 @@ final class ClusterRollbackTarget implements RollbackTarget {
     return commitTs;
   }
 
-  private static long countPendingChunks(RollbackAdmin admin, CommitPlan plan) {
-    return admin.runStep(plan.groups(), RollbackStep.newBuilder()).stream()
-        .mapToLong(RollbackProgress::getPendingChunkCount)
-        .sum();
+  /** A group has another timestamp, or none, only if it or the first group has lost entries. */
+  private static long countPendingChunks(RollbackAdmin admin, CommitPlan plan, long commitTs) {
+    long chunkCount = 0;
+    for (RollbackProgress progress : admin.runStep(plan.groups(), RollbackStep.newBuilder())) {
+      if (progress.getCommitTs() != commitTs) {
+        throw new InvalidInputException(
+            "a group has commit_ts=%d; expected %d".formatted(progress.getCommitTs(), commitTs));
+      }
+      chunkCount += progress.getPendingChunkCount();
+    }
+    return chunkCount;
   }
 
   @Override
@@ -222,7 +235,7 @@ final class ClusterRollbackTarget implements RollbackTarget {
   public boolean tryAbortRollback(String rollbackId) {
     var abort = RollbackStep.newBuilder().setAbort(true);
     boolean isFinished = false;
-    for (GroupId group : listGroups().stream().sorted().toList()) {
+    for (GroupId group : listGroups()) {
       Optional<RollbackProgress> progress = offerStep(rollbackId, group, abort);
       if (progress.isEmpty() && !isFinished) {
         return false;
@@ -230,12 +243,6 @@ final class ClusterRollbackTarget implements RollbackTarget {
       isFinished |= progress.filter(RollbackProgress::getFinished).isPresent();
     }
     return !isFinished;
-  }
-
-  @Override
-  public boolean hasEndedInAnyGroup(String rollbackId, CommitPlan plan) {
-    return plan.groups().stream()
-        .anyMatch(group -> offerStep(rollbackId, group, RollbackStep.newBuilder()).isEmpty());
   }
 
   /** Runs {@code step}. Returns empty if the rollback's state in {@code group} forbids it. */
@@ -249,46 +256,36 @@ final class ClusterRollbackTarget implements RollbackTarget {
   }
 
   @Override
-  public List<StoredRollback> listRollbacks(KeyRanges ranges) {
-    Map<String, List<RollbackInfo>> partsById =
-        ConcurrentCalls.mapAll(listGroups(), CONCURRENT_CALLS, client.getAdmin()::listRollbacks)
-            .stream()
-            .flatMap(List::stream)
-            .sorted(Comparator.comparingInt(RollbackInfo::getGroup))
-            .collect(Collectors.groupingBy(RollbackInfo::getRollbackId));
-    return partsById.values().stream()
-        .filter(
-            parts ->
-                parts.stream()
-                    .anyMatch(
-                        part -> KeyRanges.fromMessages(part.getRangesList()).overlaps(ranges)))
-        .map(parts -> new StoredRollback(parts.getFirst().getRollbackId(), findPlan(parts)))
-        .toList();
+  public List<GroupId> listGroups() {
+    return restoreTarget.listReplicas().keySet().stream().sorted().toList();
   }
 
-  /**
-   * {@code parts} are in group order, as a plan is. A group finishes only once all have the commit
-   * timestamp, so the first that remains can answer for the one that decided it. A part outside the
-   * plan is a late command's fence, whose writes must not commit.
-   */
-  private static Optional<CommitPlan> findPlan(List<RollbackInfo> parts) {
-    return parts.stream()
-        .filter(RollbackInfo::hasPlan)
-        .map(RollbackInfo::getPlan)
-        .findFirst()
-        .map(
-            plan ->
-                new CommitPlan(
-                    parts.stream()
-                        .map(RollbackInfo::getGroup)
-                        .filter(plan.getGroupsList()::contains)
-                        .map(GroupId::new)
-                        .toList(),
-                    Duration.ofMillis(plan.getLeadMillis())));
+  @Override
+  public List<StoredRollbacks> listRollbacks(List<GroupId> groups) {
+    return ConcurrentCalls.mapAll(
+        groups,
+        CONCURRENT_CALLS,
+        group ->
+            new StoredRollbacks(
+                client.getAdmin().listRollbacks(group).stream()
+                    .map(ClusterRollbackTarget::fromMessage)
+                    .toList(),
+                restoreTarget.listRestores(group).committedIds()));
   }
 
-  private List<GroupId> listGroups() {
-    return groupTable.readValue().groups().stream().map(GroupAssignment::group).toList();
+  private static StoredRollback fromMessage(RollbackInfo info) {
+    RollbackPlan message = info.getPlan();
+    var plan =
+        new CommitPlan(
+            message.getGroupsList().stream().map(GroupId::new).toList(),
+            Duration.ofMillis(message.getLeadMillis()),
+            message.getStagingPositionsList().stream()
+                .map(position -> Dependency.of(position, /* lastTs= */ 0))
+                .toList());
+    return new StoredRollback(
+        info.getRollbackId(),
+        KeyRanges.fromMessages(info.getRangesList()),
+        info.hasPlan() ? Optional.of(plan) : Optional.empty());
   }
 
   @Override

@@ -7,12 +7,16 @@ import io.tidemark.backupadapter.retention.ClusterBacklogLimit;
 import io.tidemark.backupadapter.retention.TaskRetention;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.node.Node;
+import io.tidemark.restore.rollback.RollbackReleaser;
 import io.tidemark.restore.worker.RestoreWorkerService;
 import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.Role;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** A node with its change feed, its restore sink and the jobs that retain history for tasks. */
 public final class NodeAdapter implements Closeable {
@@ -59,10 +63,27 @@ public final class NodeAdapter implements Closeable {
             Role.ADMIN);
   }
 
-  /** Starts the backup agent and the restore worker in this process. */
+  /** Starts the backup agent, the restore worker and the release of abandoned rollbacks. */
   public void startBackupServices() {
     parts.register(BackupAgent.start(context, metadata, feed, feed));
     RestoreWorkerService.registerService(context, restoreSink);
+    var releaser =
+        new RollbackReleaser(
+            metadata,
+            this::listLedRollbackIds,
+            () -> new ClusterRollbackTarget(context.getConfig(), metadata),
+            Thread::startVirtualThread);
+    parts.register(
+        PeriodicTask.start("release-rollbacks", RollbackReleaser.POLL_INTERVAL, releaser)::close);
+  }
+
+  private Set<String> listLedRollbackIds() {
+    Set<String> ids = new HashSet<>();
+    node.getGroups()
+        .forEachLedGroup(
+            group ->
+                group.getStore().listRollbacks().forEach(state -> ids.add(state.getRollbackId())));
+    return ids;
   }
 
   public Node getNode() {

@@ -8,7 +8,6 @@ import static io.tidemark.engine.TestCommands.createRange;
 import static io.tidemark.engine.TestCommands.createRetention;
 import static io.tidemark.engine.TestCommands.createSplit;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Streams;
@@ -27,7 +26,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -99,24 +97,25 @@ class RollbackTest extends GroupTestBase {
     group.assertRejection(FENCE, Rejection.Reason.INVALID_ARGUMENT);
   }
 
-  /**
-   * Expected to fail: a group that has lost its prepare with two disks is prepared again above the
-   * timestamp that the deciding group has chosen, and accepts neither that commit nor an abort.
-   */
+  /** The way out after two disks have reverted: the group ends the rollback alone. */
   @Test
-  void knownIssueRollbackEndsAfterALostPrepare() throws IOException {
+  void groupThatLostItsPrepareCommitsOnlyAtALaterTimestamp() throws IOException {
     stageWrites();
     TestGroup oldCopy = copyReplica(group);
     group.applyCommands(PREPARE, COMMIT);
-
     oldCopy.applyCommands(createClose(COMMIT_TS + 1), PREPARE);
+    oldCopy.assertRejection(COMMIT, Rejection.Reason.INVALID_ARGUMENT);
+    oldCopy.assertRejection(ABORT, Rejection.Reason.INVALID_ARGUMENT);
 
-    assertThatThrownBy(
-            () ->
-                assertThat(Stream.of(COMMIT, ABORT).map(oldCopy::tryCommand))
-                    .anyMatch(result -> !result.hasRejection()))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContainingAll("is not prepared for commit_ts=100", "first is prepared");
+    oldCopy.applyCommands(
+        createStep(RollbackStep.newBuilder().setCommit(COMMIT_TS + 2)),
+        createApply(0),
+        createApply(1),
+        FINISH);
+
+    assertThat(oldCopy.readValue("b", COMMIT_TS + 1)).isEqualTo("bad");
+    assertThat(oldCopy.readValue("b", COMMIT_TS + 2)).isEqualTo("good");
+    oldCopy.commitWrite("b=new", END_TS + 10);
   }
 
   @Test

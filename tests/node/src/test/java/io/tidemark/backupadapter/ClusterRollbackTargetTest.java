@@ -5,6 +5,7 @@ import static io.tidemark.node.InProcessCluster.createValues;
 import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
@@ -23,11 +24,21 @@ import io.tidemark.api.restore.RollbackTarget.CommitPlan;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.KeyValue;
 import io.tidemark.client.admin.RollbackAdmin;
+import io.tidemark.engine.proto.Command;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.EphemeralNames;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.node.batch.ProposalPriority;
+import io.tidemark.registry.task.TaskRecord;
+import io.tidemark.registry.task.TaskRegistry;
+import io.tidemark.registry.task.WriteLosses;
+import io.tidemark.restore.operation.OperationRequest;
+import io.tidemark.restore.operation.OperationRunner;
+import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback;
 import io.tidemark.restore.rollback.PendingRollback.Phase;
 import io.tidemark.restore.rollback.RollbackDriver;
+import io.tidemark.restore.rollback.RollbackReleaser;
 import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.rollback.RollbackSummary;
 import io.tidemark.restore.sort.SortResources;
@@ -36,6 +47,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -53,6 +66,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClusterRollbackTargetTest {
   record Rollbacks(List<PendingRollback> rollbacks) {}
 
+  private static final int STAGED_WRITE_COUNT = 9000;
+  private static final ByteString VALUE = ByteString.copyFromUtf8("staged");
   private static final CommitPlan PLAN = new CommitPlan(GROUPS, Duration.ofMillis(100));
 
   @RegisterExtension
@@ -312,9 +327,174 @@ class ClusterRollbackTargetTest {
     assertThat(target.tryAbortRollback(tenant)).isTrue();
   }
 
-  private Map<Key, ByteString> stageValues(String tenant) {
+  @Test
+  void nodeAbortsAnUnpreparedRollbackOnlyOnceNoProcessRunsIt() {
+    String tenant = "abandoned";
+    var _ = stageValues(tenant);
+    storeMetadata(tenant, Phase.COMMITTING);
+    EphemeralNames runningIds = OperationRunner.openRunningIds(cluster.getMetadata());
+    try (var _ = runningIds.addName(tenant)) {
+      waitUpToTimeout().until(() -> runningIds.readNames().contains(tenant));
+      runReleaser(tenant, 2 * RollbackReleaser.GRACE_POLL_COUNT);
+    }
+    runReleaser(tenant, RollbackReleaser.GRACE_POLL_COUNT - 1);
+    assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Aborted.class);
+
+    runReleaser(tenant, RollbackReleaser.GRACE_POLL_COUNT);
+
+    assertThat(scanTenant(tenant)).isEmpty();
+    assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Committed.class);
+    assertThat(abortRollbacks(tenant)).isEqualTo(1);
+  }
+
+  @Test
+  void resumptionReportsARollbackThatANodeHasFinished() {
+    String tenant = "released";
+    Map<Key, ByteString> expected = stageValues(tenant);
+    storeMetadata(tenant, Phase.COMMITTING);
+    long commitTs = target.commitRollback(tenant, PLAN);
+
+    runReleaser(tenant, RollbackReleaser.GRACE_POLL_COUNT);
+
+    assertThat(target.listRollbacks(GROUPS)).allMatch(group -> group.unfinished().isEmpty());
+    assertThat(resumeRollback(tenant).commitTs()).isEqualTo(commitTs);
+    assertThat(scanTenant(tenant)).isEqualTo(expected);
+  }
+
+  /** The last group is in the state that it has after it has lost its prepare with two disks. */
+  @Test
+  void resumptionFailsTheTasksAndEndsEachGroupAfterALostPrepare() {
+    String tenant = "lost-prepare";
+    TaskRecord task = cluster.registerTask();
+    var _ = WriteLosses.of(cluster.getMetadata()).recordRestart(tenant);
+    // The first group has no write, so its leader does not prepare the others.
+    RollbackTarget.Staging staging = target.fenceRanges(tenant, createRanges(tenant));
+    listPrefixes(tenant).subList(1, 3).forEach(key -> staging.addWrite(Key.ofUtf8(key), VALUE));
+    var _ = staging.finishStaging();
+    storeMetadata(tenant, Phase.COMMITTING);
+    target.prepareRollback(tenant, PLAN);
+    var commit = RollbackStep.newBuilder().setCommit(target.fetchTimestamp());
+    var _ = cluster.getClient().getRollbackAdmin(tenant).runStep(GROUPS.getFirst(), commit);
+    var close = Command.newBuilder().setCloseTimestamp(target.fetchTimestamp());
+    var _ =
+        cluster
+            .awaitLeaderReplica(GROUPS.getLast())
+            .executeCommand(close, ProposalPriority.IMMEDIATE);
+    assertThatThrownBy(() -> target.commitRollback(tenant, PLAN))
+        .hasMessageContaining("is not prepared for commit_ts");
+
+    assertOnlyAResumptionEnds(tenant);
+
+    assertThat(TaskRegistry.of(cluster.getMetadata()).readState().listLiveIncarnations())
+        .doesNotContain(task.getIncarnation());
+  }
+
+  @Test
+  void resumptionFailsIfAPreparedRollbackLacksStagedWrites() {
+    String tenant = "lost-writes";
+    var _ = stageKeys(tenant, listPrefixes(tenant));
+    storeMetadata(tenant, Phase.COMMITTING);
+    target.prepareRollback(tenant, PLAN);
+
+    assertOnlyAResumptionEnds(tenant);
+  }
+
+  @Test
+  void resumptionEndsAPreparedRollbackAfterAGroupHasLostItsFence() {
+    String tenant = "lost-fence";
+    var _ = stageKeys(tenant, listPrefixes(tenant).subList(0, 2));
+    storeMetadata(tenant, Phase.COMMITTING);
+    target.prepareRollback(tenant, PLAN);
+
+    assertOnlyAResumptionEnds(tenant);
+  }
+
+  @Test
+  void resumptionAbortsAnUnpreparedRollbackThatLacksStagedWrites() {
+    String tenant = "lost-early";
+    var _ = stageKeys(tenant, listPrefixes(tenant));
+    storeMetadata(tenant, Phase.COMMITTING);
+    // With a prefix, the commit needs no task.
+    openRollbacks()
+        .updateValue(stored -> new Rollbacks(List.of(addPrefix(stored.rollbacks().getFirst()))));
+
+    assertThatThrownBy(() -> resumeRollback(tenant))
+        .hasMessageContainingAll("was aborted", "3 of its " + STAGED_WRITE_COUNT);
+
+    assertThat(scanTenant(tenant)).isEmpty();
+    assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  private static PendingRollback addPrefix(PendingRollback rollback) {
+    return new PendingRollback(
+        rollback.id(),
+        new RollbackScope(rollback.scope().task(), rollback.scope().ranges(), "00"),
+        rollback.source(),
+        rollback.restoredTs(),
+        rollback.ranges(),
+        rollback.phase(),
+        rollback.staged(),
+        rollback.commitTs(),
+        rollback.origin());
+  }
+
+  private static void assertOnlyAResumptionEnds(String tenant) {
+    runReleaser(tenant, RollbackReleaser.GRACE_POLL_COUNT);
+    assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Aborted.class);
+
+    assertThatThrownBy(() -> resumeRollback(tenant))
+        .hasMessageContaining("may have only a part of its writes");
+
+    assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Committed.class);
+    assertThat(scanTenant(tenant)).hasSize(GROUPS.size());
+    assertThat(openRollbacks().readValue().rollbacks()).isEmpty();
+  }
+
+  private static void runReleaser(String tenant, int pollCount) {
+    var releaser =
+        new RollbackReleaser(
+            cluster.getMetadata(),
+            () -> Set.of(tenant),
+            () -> new ClusterRollbackTarget(cluster.getConfig(), cluster.getMetadata()),
+            Runnable::run);
+    for (int index = 0; index < pollCount; index++) {
+      releaser.run();
+    }
+  }
+
+  /** Repeats the request of the stored rollback, which must need no backup. */
+  private static PendingRollback resumeRollback(String tenant) {
+    PendingRollback stored = openRollbacks().readValue().rollbacks().getFirst();
+    var time = new RecoveryTarget.At(stored.restoredTs());
+    OperationRequest request =
+        OperationRequest.of(
+                stored.scope().task(),
+                createRanges(tenant),
+                Optional.of(stored.source()),
+                time,
+                "file:///absent")
+            .withAddedPrefix(stored.scope().addedPrefixHex());
+    try (RollbackDriver driver = openDriver()) {
+      return driver.runRollback(request, time, (_, _) -> fail("the backup was read"));
+    }
+  }
+
+  private static RollbackDriver openDriver() {
+    return new RollbackDriver(
+        cluster.getConfig(), SortResources.forProcess(), (_, _) -> {}, (_, _) -> {});
+  }
+
+  private static Map<Key, ByteString> createTenantValues(String tenant) {
     Map<Key, ByteString> values = new TreeMap<>();
-    listPrefixes(tenant).forEach(prefix -> values.putAll(createValues(prefix, 3000, 100)));
+    listPrefixes(tenant)
+        .forEach(
+            prefix -> values.putAll(createValues(prefix, STAGED_WRITE_COUNT / GROUPS.size(), 100)));
+    return values;
+  }
+
+  private Map<Key, ByteString> stageValues(String tenant) {
+    var _ = WriteLosses.of(cluster.getMetadata()).recordRestart(tenant);
+    Map<Key, ByteString> values = createTenantValues(tenant);
     RollbackTarget.Staging staging = target.fenceRanges(tenant, createRanges(tenant));
     values.forEach(staging::addWrite);
     assertThat(staging.finishStaging().groups()).isEqualTo(GROUPS);
@@ -323,10 +503,11 @@ class ClusterRollbackTargetTest {
 
   /** Fences each of {@code prefixes}, and stages it as a key. */
   private CommitPlan stageKeys(String tenant, List<String> prefixes) {
+    var _ = WriteLosses.of(cluster.getMetadata()).recordRestart(tenant);
     List<Key> keys = prefixes.stream().map(Key::ofUtf8).toList();
     RollbackTarget.Staging staging =
         target.fenceRanges(tenant, new KeyRanges(keys.stream().map(KeyRange::ofPrefix).toList()));
-    keys.forEach(key -> staging.addWrite(key, ByteString.copyFromUtf8("staged")));
+    keys.forEach(key -> staging.addWrite(key, VALUE));
     return staging.finishStaging();
   }
 
@@ -339,8 +520,13 @@ class ClusterRollbackTargetTest {
 
   /** Writes the version of the metadata in which the rollback had {@code phase}. */
   private static void storeMetadata(String tenant, Phase phase) {
+    StateChecksum checksum =
+        createTenantValues(tenant).entrySet().stream()
+            .map(pair -> StateChecksum.of(pair.getKey().getBytes(), pair.getValue().toByteArray()))
+            .reduce(StateChecksum.EMPTY, StateChecksum::plus);
     var staged =
-        new PendingRollback.Staged(new RollbackSummary(0, 0, 0, StateChecksum.EMPTY), 1, PLAN);
+        new PendingRollback.Staged(
+            new RollbackSummary(STAGED_WRITE_COUNT, 0, 0, checksum), 1, PLAN);
     var rollback =
         new PendingRollback(
             tenant,
@@ -366,9 +552,7 @@ class ClusterRollbackTargetTest {
   }
 
   private static int abortRollbacks(String tenant) {
-    try (var driver =
-        new RollbackDriver(
-            cluster.getConfig(), SortResources.forProcess(), (_, _) -> {}, (_, _) -> {})) {
+    try (RollbackDriver driver = openDriver()) {
       return driver.abortRollbacks(createScope(tenant));
     }
   }

@@ -20,10 +20,7 @@ import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Transaction;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.topology.Member;
-import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.registry.task.RegistryState;
 import io.tidemark.registry.task.RestoreReservation;
@@ -50,7 +47,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -193,26 +189,6 @@ class RestoreCommitIT {
     runRestore(ranges, RestoreListener.NONE);
     assertThat(client.openSnapshot().computeChecksum(ranges))
         .isEqualTo(computeExpectedChecksum(ranges));
-  }
-
-  @Test
-  void abortFindsALostRestoreDuringTheUpgradeFromVersionTwo() {
-    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/i", "a/j"));
-    crashBeforeCommit(ranges, () -> {});
-    deleteRestoreMetadata();
-    var member = new Member("old", MemberRole.COMPACTOR, "127.0.0.1:1", Map.of("protocol", "2"));
-    try (ZooKeeperSession session = openSession()) {
-      new DocumentDirectory<>(session, "/members", Member.class).putValue(member.name(), member);
-      new Document<>(session, "/cluster", ObjectNode.class, Json.MAPPER.createObjectNode())
-          .updateValue(identity -> identity.deepCopy().put("format_version", 2));
-
-      assertThat(abortRestores("a/i..a/j")).isEqualTo(1);
-    } finally {
-      metadata.getMembership().removeMember(member.name());
-      try (var current = MetadataClient.connect(fixture.getCluster().loadConfig())) {
-        assertThat(current.getClusterVersion().activateLatestVersion()).isEmpty();
-      }
-    }
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
@@ -19,12 +19,13 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.task.WriteLosses;
+import io.tidemark.restore.operation.OperationRequest;
+import io.tidemark.restore.operation.OperationRunner;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback;
 import io.tidemark.restore.rollback.RollbackDriver;
 import io.tidemark.restore.rollback.RollbackDriver.Event;
-import io.tidemark.restore.rollback.RollbackRequest;
 import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.text.Json;
@@ -32,6 +33,7 @@ import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -63,6 +65,9 @@ class RollbackResumptionIT {
       RollbackScope.of(task, KeyRanges.of(KeyRange.ofPrefix(Key.ofUtf8(task + "/"))), Key.MINIMUM);
   private IncarnationId source;
   private RecoveryTarget.At oldTime;
+
+  /** Keeps the nodes from ending a crashed rollback, however long a test takes. */
+  @AutoClose private final Closer runningIds = Closer.create();
 
   /** Simulates a crash of the command: the driver does no cleanup for it. */
   private static final class SimulatedCrash extends RuntimeException {}
@@ -116,7 +121,7 @@ class RollbackResumptionIT {
         };
 
     assertThatThrownBy(() -> runRollback(oldTime, storageUrl, finishAndWrite))
-        .hasMessageContaining("another command has finished or aborted");
+        .hasMessageContaining("another command has finished rollback");
 
     assertThat(readValue()).isEqualTo("later");
   }
@@ -177,22 +182,35 @@ class RollbackResumptionIT {
     writeValue("later");
   }
 
-  /** Expected to fail: only a command lifts the fence, also after the writes have been applied. */
   @Test
-  void knownIssueRangesOfAKilledCommandBecomeWritable() {
+  void nodesFinishAKilledRollbackAndItsRepetitionKeepsLaterWrites() throws IOException {
     crashRollback(oldTime, Event.COMMITTING);
-    await().atMost(Duration.ofSeconds(60)).until(() -> readValue().equals("old"));
 
-    assertThatThrownBy(
-            () ->
-                assertThatCode(
-                        () ->
-                            client
-                                .runTransaction(transaction -> transaction.delete(key))
-                                .checkCommitted())
-                    .doesNotThrowAnyException())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("run it again or with --abort");
+    runningIds.close();
+
+    await().atMost(Duration.ofMinutes(3)).until(this::isWritable);
+    assertThat(readValue()).isEqualTo("old");
+    writeValue("later");
+    runRollbackCommand("--yes").assertFailure(ExitCode.FAILURE, "had already committed");
+    assertThat(readValue()).isEqualTo("later");
+    assertThat(runOnBackup("backup", "audit").assertSuccess().stdout())
+        .contains("undo_ts=", "commit_ts=");
+    runRollbackCommand("--yes").assertSuccess();
+    assertThat(readValue()).isEqualTo("old");
+  }
+
+  @Test
+  void nodesAbortAKilledRollbackAndTheNextCommandBeginsAnew() throws IOException {
+    crashRollback(new RecoveryTarget.Latest(), Event.FENCED);
+
+    runningIds.close();
+
+    await().atMost(Duration.ofMinutes(3)).until(this::isWritable);
+    assertThat(readValue()).isEqualTo("new");
+    runRollbackCommand("--yes").assertSuccess();
+    assertThat(readValue()).isEqualTo("old");
+    assertThat(runOnBackup("backup", "audit").assertSuccess().stdout())
+        .contains("aborted, with nothing written");
   }
 
   @Test
@@ -245,8 +263,12 @@ class RollbackResumptionIT {
 
   private void crashRollback(RecoveryTarget target, Event crashEvent) {
     RollbackDriver.Listener listener =
-        (event, _) -> {
+        (event, rollback) -> {
           if (event == crashEvent) {
+            var metadata = MetadataClient.connect(fixture.getCluster().loadConfig());
+            runningIds.register(metadata::close);
+            runningIds.register(
+                OperationRunner.openRunningIds(metadata).addName(rollback.id())::close);
             throw new SimulatedCrash();
           }
         };
@@ -277,7 +299,8 @@ class RollbackResumptionIT {
                         name, OptionalLong.of(timestamp), Duration.ofSeconds(60)),
                 listener)) {
       return driver.runRollback(
-          new RollbackRequest(scope, target, requestedUrl, Optional.empty()),
+          OperationRequest.of(task, scope.ranges(), Optional.empty(), target, requestedUrl),
+          target,
           (pinnedTarget, read) -> {
             beforeReading.run();
             return RecoveryPoint.readTarget(store, location, pinnedTarget, scope.ranges(), read);
@@ -325,6 +348,11 @@ class RollbackResumptionIT {
             client.runTransaction(
                 transaction -> transaction.put(key, ByteString.copyFromUtf8(value))))
         .isInstanceOf(CommitResult.Committed.class);
+  }
+
+  private boolean isWritable() {
+    return client.runTransaction(transaction -> transaction.delete(Key.ofUtf8(task + "/absent")))
+        instanceof CommitResult.Committed;
   }
 
   private String readValue() {

@@ -2,7 +2,6 @@ package io.tidemark.registry.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
@@ -26,7 +25,7 @@ public record RestoreReservation(
     IncarnationId source,
     long restoredTs,
     @Nullable Long endTs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TaskName childName) {
+    @Nullable TaskName childName) {
   public RestoreReservation(
       String id, KeyRanges ranges, IncarnationId source, long restoredTs, @Nullable Long endTs) {
     this(id, ranges, source, restoredTs, endTs, null);
@@ -37,7 +36,6 @@ public record RestoreReservation(
     this(id, ranges, source, restoredTs, null);
   }
 
-  /** Needs protocol version 3, because release 0.5.0 refuses a registry with that field. */
   public RestoreReservation withChildName(TaskName name) {
     return new RestoreReservation(id, ranges, source, restoredTs, endTs, name);
   }

@@ -1,10 +1,13 @@
 package io.tidemark.restore.batch;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.Timestamps;
-import io.tidemark.restore.read.PinnedTime;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.restore.operation.OperationRequest;
+import io.tidemark.restore.operation.OperationRequest.Origin;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.read.TargetKind;
@@ -82,16 +85,21 @@ record BatchProgress(
         minVersion);
   }
 
+  /** Returns whether {@code target} is the keyword that chose the time, in the same storage. */
   boolean hasTarget(RecoveryTarget target, String requestedStorageUrl) {
-    return new PinnedTime(timestamp, targetKind, storageUrl)
-        .isRequestedBy(target, requestedStorageUrl);
+    return new Origin(requestedStorageUrl, TargetKind.fromTarget(target))
+        .equals(Origin.ofNullable(storageUrl, targetKind));
   }
 
   /** Throws {@link InvalidInputException} unless this is a restore of {@code point}. */
   void checkResumes(RecoveryPoint point) {
-    if (!incarnation.equals(point.backup().layout().incarnation().value())
-        || timestamp != point.timestamp()
-        || !ranges.equals(point.ranges().toString())) {
+    // The record has no task, which its incarnation implies, and has its ranges only as text.
+    BackupLayout layout = point.backup().layout();
+    var request = OperationRequest.of(layout.task(), point.ranges());
+    if (!ranges.equals(point.ranges().toString())
+        || !request
+            .resolve(layout.incarnation(), point.timestamp())
+            .resumes(request.resolve(new IncarnationId(incarnation), timestamp))) {
       throw new InvalidInputException(
           "the target holds an unfinished restore to %s in the ranges %s; finish it with the same ranges and --incarnation %s --to %d, or use an empty target"
               .formatted(Timestamps.format(timestamp), ranges, incarnation, timestamp));

@@ -4,8 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
-import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
@@ -15,6 +13,7 @@ import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.TaskSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -60,6 +59,12 @@ final class RestoreRegistry {
         .toList();
   }
 
+  Optional<UnfinishedRestore> findRestore(String restoreId) {
+    return listUnfinishedRestores().stream()
+        .filter(restore -> restore.reservation().id().equals(restoreId))
+        .findFirst();
+  }
+
   /** Throws {@link InvalidInputException} if a task or another restore excludes {@code restore}. */
   void checkReservable(RestoreReservation restore) {
     var _ = tasks.readState().reserveRestore(restore);
@@ -73,13 +78,6 @@ final class RestoreRegistry {
     var _ = tasks.readState().reserveRestore(restore).registerContinuation(restore.id(), child);
   }
 
-  /** Returns a reservation that holds {@code name}, if every server can read one. */
-  RestoreReservation addChildName(RestoreReservation restore, TaskName name) {
-    return tasks.getActiveVersion().isAtLeast(ProtocolVersion.V3)
-        ? restore.withChildName(name)
-        : restore;
-  }
-
   void registerContinuation(String restoreId, TaskSpec spec) {
     tasks.registerContinuation(restoreId, spec);
   }
@@ -90,7 +88,7 @@ final class RestoreRegistry {
    */
   void checkChildUnregistered(RestoreReservation restore) {
     if (tasks.readState().listLiveIncarnations().contains(restore.deriveChildId())
-        && !new UnfinishedRestore(restore, readState(restore.id())).isCommitting()) {
+        && findRestore(restore.id()).filter(stored -> !stored.isCommitting()).isPresent()) {
       throw new InvalidInputException(
           "incarnation %s already continues the backup of restore %s, so the metadata has lost its progress; run the restore with --abort, which finishes it if it has begun to serve its data"
               .formatted(restore.deriveChildId(), restore.id()));

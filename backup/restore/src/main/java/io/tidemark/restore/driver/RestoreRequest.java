@@ -1,8 +1,11 @@
 package io.tidemark.restore.driver;
 
 import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.catalog.BackupLocation;
+import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryTarget;
+import java.util.Optional;
 
 /**
  * What to restore.
@@ -15,5 +18,12 @@ public record RestoreRequest(
     BackupLocation location, RecoveryTarget target, KeyRanges ranges, boolean continuesBackup) {
   public RestoreRequest(BackupLocation location, RecoveryTarget target, KeyRanges ranges) {
     this(location, target, ranges, /* continuesBackup= */ false);
+  }
+
+  OperationRequest toOperationRequest() {
+    BackupLayout layout = location.layout();
+    return OperationRequest.of(
+            layout.task(), ranges, Optional.of(layout.incarnation()), target, location.storageUrl())
+        .withContinuesBackup(continuesBackup);
   }
 }

@@ -2,11 +2,11 @@ package io.tidemark.restore.driver;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.restore.operation.OperationMachine;
 import io.tidemark.restore.read.TargetKind;
 import io.tidemark.restore.scan.ScanTotals;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,6 @@ record RestoreState(
    * @param targetKind how the restored time was chosen; null in the same case
    * @param continuation null unless the restore continues its backup
    */
-  @JsonInclude(JsonInclude.Include.NON_NULL)
   record Scope(
       TaskName task,
       boolean isWholeTask,
@@ -60,6 +59,14 @@ record RestoreState(
             continuation);
     return new RestoreState(
         scope, Phase.READING, KeyRanges.of(), StateChecksum.EMPTY, ScanTotals.EMPTY);
+  }
+
+  OperationMachine.Phase getOperationPhase() {
+    return switch (phase) {
+      case READING, LOADING -> OperationMachine.Phase.STAGING;
+      case COMMITTING -> OperationMachine.Phase.COMMITTING;
+      case ABORTING -> OperationMachine.Phase.ABORTING;
+    };
   }
 
   RestoreState beginLoading(ScanTotals scanTotals) {

@@ -5,7 +5,6 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Route;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
@@ -13,7 +12,6 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.catalog.BackupLocation;
-import io.tidemark.metadata.ClusterVersion;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.registry.task.RestoreReservation;
@@ -30,7 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /** The steps of a restore that involve all groups or nodes of the target. Each is idempotent. */
@@ -39,7 +36,6 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
   private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(30);
 
   WorkerPool openWorkers(BackupLocation location) {
-    metadata.getClusterVersion().requireVersion(ProtocolVersion.V2, "a restore");
     Set<String> liveNames = metadata.getMembership().readLiveNames();
     List<NodeAddress> nodes =
         metadata.getMembership().readMembers(MemberRole.NODE).stream()
@@ -90,7 +86,7 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
   }
 
   void reserveRanges(RestoreReservation restore) {
-    forEachGroup(group -> target.reserveRanges(restore.id(), group, restore.ranges()));
+    callGroups(listGroups(), group -> target.reserveRanges(restore.id(), group, restore.ranges()));
   }
 
   void balanceRanges(KeyRanges ranges, KeyDistribution distribution) {
@@ -124,20 +120,12 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
     return metadata.getMembership().readMembers(MemberRole.NODE).size();
   }
 
-  /** Passes {@code beforeServing} a time after the restored one, and then proposes to commit. */
-  RestoreDecision.Outcome commitRestore(
-      RestoreReservation restore, LongConsumer beforeServing, BooleanSupplier isCommitRecorded) {
-    // Otherwise a new write could get a lower timestamp than the restored version that it replaces.
+  /** Otherwise a new write could get a lower timestamp than the version that it replaces. */
+  long fetchTimestampAfter(long restoredTs) {
     pollUntil(
         "the target's clock is behind the restored time",
-        () -> target.fetchTimestamp() > restore.restoredTs());
-    beforeServing.accept(target.fetchTimestamp());
-    return createDecision(restore.id()).proposeCommit(isCommitRecorded);
-  }
-
-  RestoreDecision createDecision(String restoreId) {
-    return new RestoreDecision(
-        target, listGroups().stream().sorted().toList(), restoreId, canListRestores());
+        () -> target.fetchTimestamp() > restoredTs);
+    return target.fetchTimestamp();
   }
 
   /** Returns the ranges that the groups hold for unfinished restores, by restore ID. */
@@ -147,17 +135,8 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, KeyRanges::union));
   }
 
-  private List<RestoreTarget.StoredRestores> listStoredRestores() {
-    return canListRestores()
-        ? ConcurrentCalls.mapAll(listGroups(), CONCURRENT_CALLS, target::listRestores)
-        : List.of();
-  }
-
-  /** Nodes of release 0.4.0 lack the call. */
-  private boolean canListRestores() {
-    ClusterVersion version = metadata.getClusterVersion();
-    return version.activateLatestVersion().isEmpty()
-        || version.getActiveVersion().isAtLeast(ProtocolVersion.V2);
+  List<RestoreTarget.StoredRestores> listStoredRestores() {
+    return ConcurrentCalls.mapAll(listGroups(), CONCURRENT_CALLS, target::listRestores);
   }
 
   /** Repeats a step that returned false. Routes and clocks catch up within the timeout. */
@@ -167,11 +146,12 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
     }
   }
 
-  private void forEachGroup(Consumer<GroupId> call) {
-    ConcurrentCalls.runAll(listGroups(), CONCURRENT_CALLS, call);
+  static void callGroups(List<GroupId> groups, Consumer<GroupId> call) {
+    ConcurrentCalls.runAll(groups, CONCURRENT_CALLS, call);
   }
 
-  private List<GroupId> listGroups() {
-    return List.copyOf(target.listReplicas().keySet());
+  /** Returns all groups in ascending order. */
+  List<GroupId> listGroups() {
+    return target.listReplicas().keySet().stream().sorted().toList();
   }
 }

@@ -6,7 +6,9 @@ import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.HistoryPeriod;
+import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.task.TaskRecord;
+import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.sort.SortResources;
@@ -18,6 +20,10 @@ import java.util.OptionalLong;
 
 /** Relates a recovery point to the history that the live tasks of a cluster have backed up. */
 record LiveHistory(List<TaskRecord> liveTasks) {
+  static LiveHistory read(MetadataClient metadata) {
+    return new LiveHistory(TaskRegistry.of(metadata).readState().listLiveTasks());
+  }
+
   /** Returns the part of {@code ranges} that no live task backs up at {@code timestamp}. */
   KeyRanges findUnprotectedRanges(KeyRanges ranges, long timestamp) {
     return liveTasks.stream()

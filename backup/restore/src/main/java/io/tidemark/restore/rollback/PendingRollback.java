@@ -2,29 +2,26 @@ package io.tidemark.restore.rollback;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.restore.RollbackTarget.CommitPlan;
-import io.tidemark.restore.read.PinnedTime;
-import io.tidemark.restore.read.RecoveryPoint;
-import io.tidemark.restore.read.TargetKind;
+import io.tidemark.restore.operation.OperationMachine;
+import io.tidemark.restore.operation.OperationRequest;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The durable progress of one rollback, and its pure, idempotent transitions.
  *
- * <p>The phases are STAGING, COMMITTING and FINISHING, or ABORTING after the first. The choice
- * between COMMITTING and ABORTING is final here, but the store decides: it can abort a COMMITTING
- * rollback until it has prepared it.
+ * <p>The phases are STAGING, COMMITTING and FINISHING, or ABORTING after either of the first two.
+ * The store decides: it can abort a COMMITTING rollback until it has prepared it.
  *
  * @param ranges the ranges that are written
  * @param staged present from COMMITTING on
  * @param commitTs set in FINISHING
- * @param origin null if the rollback began before protocol version 3, whose readers refuse the
- *     field
+ * @param origin null if the rollback began before protocol version 3
  */
 public record PendingRollback(
     String id,
@@ -35,10 +32,7 @@ public record PendingRollback(
     Phase phase,
     @Nullable Staged staged,
     long commitTs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin origin) {
-  /** The options with which the first command chose {@code source} and {@code restoredTs}. */
-  public record Origin(String storageUrl, TargetKind targetKind) {}
-
+    OperationRequest.@Nullable Origin origin) {
   public enum Phase {
     STAGING,
     COMMITTING,
@@ -57,25 +51,38 @@ public record PendingRollback(
     return staged != null;
   }
 
-  /** Returns whether {@code request} asks for {@code restoredTs}, without reading the backup. */
-  boolean hasTarget(RollbackRequest request) {
-    var time =
-        origin == null
-            ? new PinnedTime(restoredTs, null, null)
-            : new PinnedTime(restoredTs, origin.targetKind(), origin.storageUrl());
-    return time.isRequestedBy(request.target(), request.storageUrl());
+  boolean isApplied() {
+    return phase == Phase.FINISHING;
   }
 
-  /** Returns false if only the backup can tell whether {@code request} selects {@code source}. */
-  boolean hasSource(RollbackRequest request) {
-    return request
-        .incarnation()
-        .map(source::equals)
-        .orElse(origin == null || origin.storageUrl().equals(request.storageUrl()));
+  /** Returns whether only the end in the groups remains, which needs no backup. */
+  boolean isEnding() {
+    return phase == Phase.FINISHING || phase == Phase.ABORTING;
   }
 
-  boolean hasPoint(RecoveryPoint point) {
-    return restoredTs == point.timestamp() && source.equals(point.backup().layout().incarnation());
+  /** Returns whether this version has results that {@code other} lacks. */
+  boolean isAfter(PendingRollback other) {
+    return (isDecided() && !other.isDecided()) || (isApplied() && !other.isApplied());
+  }
+
+  OperationMachine.Phase getOperationPhase() {
+    return switch (phase) {
+      case STAGING -> OperationMachine.Phase.STAGING;
+      case COMMITTING -> OperationMachine.Phase.STAGED;
+      case FINISHING -> OperationMachine.Phase.APPLIED;
+      case ABORTING -> OperationMachine.Phase.ABORTING;
+    };
+  }
+
+  OperationRequest toRequest() {
+    return new OperationRequest(
+        scope.task(),
+        scope.ranges(),
+        scope.addedPrefixHex(),
+        /* continuesBackup= */ false,
+        Optional.of(source),
+        OptionalLong.of(restoredTs),
+        origin);
   }
 
   /** Returns the error for a command that asks for another state in these ranges. */
@@ -86,32 +93,19 @@ public record PendingRollback(
   }
 
   PendingRollback beginCommit(Staged result) {
-    checkNotAborting();
-    return isDecided() ? this : withPhase(Phase.COMMITTING, result, 0);
+    return phase == Phase.STAGING ? withPhase(Phase.COMMITTING, result, 0) : this;
   }
 
   PendingRollback beginFinish(long timestamp) {
-    return withPhase(Phase.FINISHING, requireStaged(), timestamp);
+    return phase == Phase.COMMITTING ? withPhase(Phase.FINISHING, staged, timestamp) : this;
   }
 
   PendingRollback beginAbort() {
-    if (isDecided()) {
-      throw new TidemarkException(
-          "the writes are already committing; replace --abort by %s to finish, which needs no backup storage"
-              .formatted(formatResumeOptions()));
-    }
-    return withPhase(Phase.ABORTING, null, 0);
-  }
-
-  void checkNotAborting() {
-    if (phase == Phase.ABORTING) {
-      throw new TidemarkException("an abort is in progress; run with --abort to finish it");
-    }
+    return isApplied() ? this : withPhase(Phase.ABORTING, null, 0);
   }
 
   String formatResumeOptions() {
-    return "--incarnation %s --to %d%s"
-        .formatted(source, restoredTs, scope.addsPrefix() ? "" : " --yes");
+    return toRequest().formatResumeOptions() + (scope.addsPrefix() ? "" : " --yes");
   }
 
   private PendingRollback withPhase(Phase newPhase, @Nullable Staged newStaged, long newCommitTs) {

@@ -1,23 +1,17 @@
 package io.tidemark.restore.rollback;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The unfinished rollbacks of a cluster, in a document that no server watches. Thread-safe. */
 final class RollbackRegistry {
   record Rollbacks(List<PendingRollback> rollbacks) {
-    PendingRollback getRollback(String id) {
-      return rollbacks.stream()
-          .filter(rollback -> rollback.id().equals(id))
-          .findFirst()
-          .orElseThrow(
-              () ->
-                  new TidemarkException("another command has finished or aborted rollback " + id));
+    Optional<PendingRollback> findRollback(String id) {
+      return rollbacks.stream().filter(rollback -> rollback.id().equals(id)).findFirst();
     }
 
     Rollbacks withoutRollback(String id) {
@@ -45,23 +39,20 @@ final class RollbackRegistry {
     return document.readValue().rollbacks();
   }
 
-  PendingRollback getRollback(String id) {
-    return document.readValue().getRollback(id);
-  }
-
-  boolean containsRollback(String id) {
-    return listRollbacks().stream().anyMatch(rollback -> rollback.id().equals(id));
+  Optional<PendingRollback> findRollback(String id) {
+    return document.readValue().findRollback(id);
   }
 
   void addRollback(PendingRollback rollback) {
     document.updateValue(value -> value.withRollback(rollback));
   }
 
-  @CanIgnoreReturnValue
-  PendingRollback updateRollback(String id, UnaryOperator<PendingRollback> transition) {
+  /** Returns the new record, or empty if another process has removed it. */
+  Optional<PendingRollback> updateRollback(String id, UnaryOperator<PendingRollback> transition) {
     return document
-        .updateValue(value -> value.withRollback(transition.apply(value.getRollback(id))))
-        .getRollback(id);
+        .updateValue(
+            value -> value.findRollback(id).map(transition).map(value::withRollback).orElse(value))
+        .findRollback(id);
   }
 
   void removeRollback(String id) {

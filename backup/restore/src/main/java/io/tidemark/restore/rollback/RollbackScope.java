@@ -5,9 +5,10 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
+import io.tidemark.restore.operation.OperationRequest;
 
 /**
- * What identifies a rollback to the command that resumes it.
+ * The keys that a rollback reads, and where it writes them.
  *
  * @param ranges as the operator gave them; all keys stand for the task's ranges
  * @param addedPrefixHex empty for a rollback; otherwise the state is copied under it, into empty
@@ -16,6 +17,10 @@ import io.tidemark.api.TaskName;
 public record RollbackScope(TaskName task, KeyRanges ranges, String addedPrefixHex) {
   public static RollbackScope of(TaskName task, KeyRanges ranges, Key addedPrefix) {
     return new RollbackScope(task, ranges, addedPrefix.toHex());
+  }
+
+  static RollbackScope of(OperationRequest request) {
+    return new RollbackScope(request.task(), request.ranges(), request.addedPrefixHex());
   }
 
   boolean addsPrefix() {

@@ -3,13 +3,14 @@ package io.tidemark.restore.driver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.catalog.BackupLocation;
 import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.restore.TestBackup;
+import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryTarget;
-import io.tidemark.runtime.text.Json;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -31,11 +32,11 @@ class UnfinishedRestoreTest {
   @Test
   void resumesOnlyWithItsTimeOrTheKeywordThatChoseIt() {
     assertThat(TARGETS)
-        .filteredOn(target -> beginRestore(RESTORED_TIME).hasTarget(target, URL))
+        .filteredOn(target -> isResumedBy(beginRestore(RESTORED_TIME), target, URL))
         .containsOnly(RESTORED_TIME);
     for (RecoveryTarget keyword : TARGETS.subList(2, 4)) {
       assertThat(TARGETS)
-          .filteredOn(target -> beginRestore(keyword).hasTarget(target, URL))
+          .filteredOn(target -> isResumedBy(beginRestore(keyword), target, URL))
           .containsOnly(RESTORED_TIME, keyword);
     }
   }
@@ -44,21 +45,32 @@ class UnfinishedRestoreTest {
   void keywordMeansAnotherTimeInAnotherStorage() {
     assertThat(TARGETS)
         .filteredOn(
-            target -> beginRestore(new RecoveryTarget.Latest()).hasTarget(target, "file:///copy"))
+            target ->
+                isResumedBy(beginRestore(new RecoveryTarget.Latest()), target, "file:///copy"))
         .containsOnly(RESTORED_TIME);
   }
 
   @Test
   void backupWithTheSameTaskNameIsAnotherSource() {
     UnfinishedRestore restore = beginRestore(RESTORED_TIME);
-    assertThat(restore.hasSource(URL, TASK, Optional.empty())).isTrue();
-    assertThat(restore.hasSource("file:///copy", TASK, Optional.of(SOURCE))).isTrue();
-    assertThat(restore.hasSource("file:///other", TASK, Optional.empty())).isFalse();
-    assertThat(restore.hasSource(URL, TASK, Optional.of(IncarnationId.generate()))).isFalse();
+    assertThat(createRequest(RESTORED_TIME, URL, Optional.empty()).resumes(restore.toRequest()))
+        .isTrue();
+    assertThat(
+            createRequest(RESTORED_TIME, "file:///copy", Optional.of(SOURCE))
+                .resumes(restore.toRequest()))
+        .isTrue();
+    assertThat(
+            createRequest(RESTORED_TIME, "file:///other", Optional.empty())
+                .resumes(restore.toRequest()))
+        .isFalse();
+    assertThat(
+            createRequest(RESTORED_TIME, URL, Optional.of(IncarnationId.generate()))
+                .resumes(restore.toRequest()))
+        .isFalse();
   }
 
   @Test
-  void restoreOfAnEarlierReleaseNeedsItsTimeAndKeepsItsFormat() {
+  void restoreOfAnEarlierReleaseNeedsItsTimeAndIncarnation() {
     var scope = new RestoreState.Scope(TASK, true, null, null, null);
     RestoreState state = beginRestore(RESTORED_TIME).state();
     var restore =
@@ -72,11 +84,51 @@ class UnfinishedRestoreTest {
                 state.totals()));
 
     assertThat(TARGETS)
-        .filteredOn(target -> restore.hasTarget(target, URL))
+        .filteredOn(target -> isResumedBy(restore, target, URL))
         .containsOnly(RESTORED_TIME);
-    assertThat(restore.hasSource(URL, TASK, Optional.empty())).isFalse();
-    assertThat(Json.MAPPER.valueToTree(scope).propertyNames())
-        .containsExactly("task", "is_whole_task");
+    assertThat(createRequest(RESTORED_TIME, URL, Optional.empty()).resumes(restore.toRequest()))
+        .isFalse();
+  }
+
+  @Test
+  void requestWithAnyOtherComponentDoesNotResume() {
+    OperationRequest stored = beginRestore(RESTORED_TIME).toRequest();
+    OperationRequest request = createRequest(RESTORED_TIME, URL, Optional.empty());
+
+    assertThat(
+            List.of(
+                request.withAddedPrefix("61"),
+                request.withContinuesBackup(true),
+                OperationRequest.of(
+                    new TaskName("other"), KeyRanges.ALL, Optional.empty(), RESTORED_TIME, URL),
+                OperationRequest.of(
+                    TASK,
+                    KeyRanges.of(KeyRange.ofUtf8("a", "b")),
+                    Optional.empty(),
+                    RESTORED_TIME,
+                    URL)))
+        .noneMatch(other -> other.resumes(stored));
+    assertThat(request.resumes(stored.withContinuesBackup(true))).isTrue();
+  }
+
+  @Test
+  void backupResolvesOnlyWhatTheOperatorLeftOpen() {
+    OperationRequest stored = beginRestore(RESTORED_TIME).toRequest();
+    OperationRequest latest = createRequest(new RecoveryTarget.Latest(), URL, Optional.empty());
+
+    assertThat(latest.resolve(SOURCE, 100).resumes(stored)).isTrue();
+    assertThat(latest.resolve(SOURCE, 101).resumes(stored)).isFalse();
+    assertThat(latest.resolve(IncarnationId.generate(), 100).resumes(stored)).isFalse();
+  }
+
+  private static boolean isResumedBy(
+      UnfinishedRestore restore, RecoveryTarget target, String storageUrl) {
+    return createRequest(target, storageUrl, Optional.of(SOURCE)).resumes(restore.toRequest());
+  }
+
+  private static OperationRequest createRequest(
+      RecoveryTarget target, String storageUrl, Optional<IncarnationId> incarnation) {
+    return OperationRequest.of(TASK, KeyRanges.ALL, incarnation, target, storageUrl);
   }
 
   private static UnfinishedRestore beginRestore(RecoveryTarget target) {

@@ -1,6 +1,5 @@
 package io.tidemark.restore.rollback;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.restore.RollbackTarget.CommitPlan;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
+import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback.Phase;
 import io.tidemark.restore.rollback.RollbackRegistry.Rollbacks;
@@ -37,15 +37,12 @@ class PendingRollbackTest {
           new CommitPlan(List.of(new GroupId(1), new GroupId(3)), Duration.ofMillis(1500)));
 
   @Test
-  void choiceBetweenCommitAndAbortIsFinal() {
-    PendingRollback rollback = createRollback("first", "");
+  void slowerCommandChangesNeitherAnAbortNorAnAppliedCommit() {
+    PendingRollback aborting = createRollback("first", "").beginAbort();
+    PendingRollback finishing = createRollback("first", "").beginCommit(STAGED).beginFinish(100);
 
-    assertThatThrownBy(rollback.beginCommit(STAGED)::beginAbort)
-        .hasMessageContaining("already committing");
-    assertThatThrownBy(() -> rollback.beginAbort().beginCommit(STAGED))
-        .hasMessageContaining("an abort is in progress");
-    PendingRollback finishing = rollback.beginCommit(STAGED).beginFinish(100);
-    assertThat(finishing.beginCommit(STAGED)).isEqualTo(finishing);
+    assertThat(aborting.beginCommit(STAGED).beginFinish(100)).isEqualTo(aborting);
+    assertThat(finishing.beginCommit(STAGED).beginFinish(200).beginAbort()).isEqualTo(finishing);
   }
 
   @Test
@@ -70,7 +67,7 @@ class PendingRollbackTest {
   }
 
   @Test
-  void planStoresItsDependenciesOnlyIfItHasAny() {
+  void planStoresItsDependencies() {
     var dependency = new Dependency(new Dependency.GroupEpoch(new GroupId(3), -7), 15, 100, 0);
     var plan = new CommitPlan(List.of(new GroupId(3)), Duration.ofSeconds(1), List.of(dependency));
 
@@ -78,22 +75,24 @@ class PendingRollbackTest {
             DocumentCodec.decodeDocument(
                 "plan", DocumentCodec.encodeDocument("plan", plan), CommitPlan.class))
         .isEqualTo(plan);
-    assertThat(new String(DocumentCodec.encodeDocument("plan", STAGED.plan()), UTF_8))
-        .doesNotContain("dependencies");
   }
 
   @Test
-  void rollbackWithoutAnOriginKeepsTheFormatOfVersionTwoAndNeedsItsTime() {
+  void rollbackWithoutAnOriginNeedsItsTimeAndIncarnation() {
     PendingRollback rollback = createRollback("first", "");
-    Function<RecoveryTarget, RollbackRequest> createRequest =
-        target -> new RollbackRequest(rollback.scope(), target, "file:///any", Optional.empty());
+    Function<RecoveryTarget, OperationRequest> createRequest =
+        target ->
+            OperationRequest.of(
+                rollback.scope().task(),
+                rollback.scope().ranges(),
+                Optional.of(rollback.source()),
+                target,
+                "file:///any");
 
-    assertThat(new String(DocumentCodec.encodeDocument("rollbacks", rollback), UTF_8))
-        .doesNotContain("origin");
-    assertThat(rollback.hasTarget(createRequest.apply(new RecoveryTarget.Latest()))).isFalse();
-    assertThat(createRequest.apply(new RecoveryTarget.At(10)))
-        .matches(rollback::hasTarget)
-        .matches(rollback::hasSource);
+    assertThat(createRequest.apply(new RecoveryTarget.Latest()).resumes(rollback.toRequest()))
+        .isFalse();
+    assertThat(createRequest.apply(new RecoveryTarget.At(10)).resumes(rollback.toRequest()))
+        .isTrue();
   }
 
   private static PendingRollback createRollback(String id, String addedPrefix) {

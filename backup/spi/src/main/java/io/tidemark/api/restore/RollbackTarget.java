@@ -1,12 +1,13 @@
 package io.tidemark.api.restore;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.Dependency;
 import java.time.Duration;
 import java.util.Iterator;
@@ -20,31 +21,41 @@ import org.jspecify.annotations.Nullable;
  * through its change feed like other writes.
  *
  * <p>Every method is idempotent, and throws {@link UnavailableException} after a bounded time
- * without success.
+ * without success. It throws {@link InvalidInputException} if the state of the rollback in a group
+ * forbids the step.
  */
 public interface RollbackTarget extends AutoCloseable {
   /**
    * What the store needs to commit the staged writes, and how long it expects that to take.
    *
-   * @param dependencies the entries that ended the staging. Empty before protocol version 3, whose
-   *     readers refuse the field.
+   * @param dependencies the entries that ended the staging. Absent in a plan of release 0.5.0.
    */
   record CommitPlan(
       List<GroupId> groups,
       Duration expectedDuration,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          List<Dependency> dependencies) {
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Dependency> dependencies) {
     public CommitPlan(List<GroupId> groups, Duration expectedDuration) {
       this(groups, expectedDuration, List.of());
     }
   }
 
   /**
-   * An unfinished rollback, as the store knows it.
+   * An unfinished rollback in one group.
    *
-   * @param plan present if it has begun to commit; lists only the groups that have not finished
+   * @param plan present once the group is prepared
    */
-  record StoredRollback(String id, Optional<CommitPlan> plan) {}
+  record StoredRollback(String id, KeyRanges ranges, Optional<CommitPlan> plan) {}
+
+  /**
+   * The rollbacks that one group knows, independently of the cluster's metadata.
+   *
+   * @param committedIds the most recent ones that it has finished; read after {@code unfinished}
+   */
+  record StoredRollbacks(List<StoredRollback> unfinished, List<String> committedIds) {
+    public Optional<StoredRollback> findRollback(String rollbackId) {
+      return unfinished.stream().filter(rollback -> rollback.id().equals(rollbackId)).findFirst();
+    }
+  }
 
   /** Receives writes in key order. Every attempt of a rollback must add the same ones. */
   interface Staging {
@@ -77,15 +88,15 @@ public interface RollbackTarget extends AutoCloseable {
   /** Makes {@code ranges} read-only, and ends every transaction that has locks in them. */
   Staging fenceRanges(String rollbackId, KeyRanges ranges);
 
-  /**
-   * Begins the commit, which the store then completes without the command. A store that has no such
-   * step begins it in {@link #commitRollback}.
-   */
-  default void prepareRollback(String rollbackId, CommitPlan plan) {}
+  /** Returns how many writes the groups of {@code plan} have staged, including applied ones. */
+  long countStagedWrites(String rollbackId, CommitPlan plan);
+
+  /** Prepares the first group. The store then completes the commit without the command. */
+  void prepareRollback(String rollbackId, CommitPlan plan);
 
   /**
    * Commits the staged writes, and returns their timestamp once it has passed and all are readable.
-   * After this call has begun, the rollback cannot be aborted.
+   * It fails if the groups have different timestamps.
    */
   long commitRollback(String rollbackId, CommitPlan plan);
 
@@ -100,11 +111,10 @@ public interface RollbackTarget extends AutoCloseable {
    */
   boolean tryAbortRollback(String rollbackId);
 
-  /** Returns whether a group of {@code plan} has finished or aborted the rollback. */
-  boolean hasEndedInAnyGroup(String rollbackId, CommitPlan plan);
+  List<GroupId> listGroups();
 
-  /** Returns the rollbacks that have a fence in {@code ranges}. */
-  List<StoredRollback> listRollbacks(KeyRanges ranges);
+  /** Returns one element for each of {@code groups}. It reflects every call that has returned. */
+  List<StoredRollbacks> listRollbacks(List<GroupId> groups);
 
   @Override
   void close();

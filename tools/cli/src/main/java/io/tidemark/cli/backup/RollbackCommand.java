@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     name = "rollback",
     description = {
       "Return key ranges of a live cluster to their state at a time, as one commit, while its tasks run.",
-      "Without --yes it only previews. The ranges are read-only while it runs. Run the same command again to resume."
+      "Without --yes it only previews. The ranges are read-only while it runs. Run the same command again to resume. If it dies, the cluster finishes or aborts it after about 30 s."
     },
     footer = {
       "  tidemark rollback --storage s3://backups/prod --task payments --cluster live.toml \\",

@@ -6,11 +6,11 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.coordinator.client.TaskAdminClient;
+import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback;
 import io.tidemark.restore.rollback.RollbackDriver;
-import io.tidemark.restore.rollback.RollbackRequest;
 import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.rollback.RollbackSummary;
 import io.tidemark.restore.sort.SortResources;
@@ -74,10 +74,15 @@ final class RollbackRunner implements AutoCloseable {
   }
 
   PendingRollback runRollback(RecoveryTarget target) {
-    return driver.runRollback(
-        new RollbackRequest(
-            scope, target, backupOptions.getStorageUrl(), backupOptions.getIncarnation()),
-        this::readTarget);
+    OperationRequest request =
+        OperationRequest.of(
+                scope.task(),
+                scope.ranges(),
+                backupOptions.getIncarnation(),
+                target,
+                backupOptions.getStorageUrl())
+            .withAddedPrefix(scope.addedPrefixHex());
+    return driver.runRollback(request, target, this::readTarget);
   }
 
   <T> T readTarget(RecoveryTarget target, Function<RecoveryPoint, T> read) {
@@ -116,6 +121,7 @@ final class RollbackRunner implements AutoCloseable {
           case FINISHED ->
               "committed the state at %s; commit_ts=%d"
                   .formatted(restoredTime, rollback.commitTs());
+          case DAMAGED -> "ended after a group may have lost a part of its writes";
           case ABORTED -> "aborted, with nothing written";
         };
     String entry = rollback.id() + ": " + outcome;
