@@ -18,3 +18,5 @@ the prewrite keeps its slot in the client's send window for up to 2 s, and other
 Forwarding lets the store notice a lost prewrite, so removing it would bring back a worse bug. No other fix was tried, for lack of time. Upgrade the client.
 
 There is no expected-failure test. The symptom is a latency of the earlier client, which the build does not contain.
+
+Release 0.7.0 [refuses such a client](minimum-peer-release.md).

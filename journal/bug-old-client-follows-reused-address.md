@@ -11,3 +11,5 @@ only refuse every unidentified client. That would break the promise that these c
 certificate authority for each cluster prevents it, and so does any later client.
 
 **Test.** `ProcessIdentityTest.knownIssueUnidentifiedClientWritesToAnotherCluster`.
+
+Release 0.7.0 [refuses such a client](minimum-peer-release.md).
