@@ -35,6 +35,14 @@ groups:
           summary: "The compactor has found a missing or damaged object in the backup of task {{ $labels.task }}."
           runbook: "docs/runbook.md#damage-found-by-the-compactor"
 
+      - alert: TidemarkStorageUnprotected
+        expr: max by (task) (tidemark_task_storage_unprotected) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The storage of task {{ $labels.task }} can lose an overwritten object."
+          runbook: "docs/runbook.md#unprotected-storage"
+
       - alert: TidemarkCheckpointInFuture
         expr: max by (task) (tidemark_task_checkpoint_timestamp_seconds) - time() > 10
         for: 1m

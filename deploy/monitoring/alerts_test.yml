@@ -267,6 +267,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidemark_task_storage_unprotected{task="a"}', values: 0x9 1x200}
+    alert_rule_test:
+      - {alertname: TidemarkStorageUnprotected, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkStorageUnprotected"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkStorageUnprotected",alertstate="firing",severity="warning",task="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
       - {series: 'tidemark_task_damaged{task="a"}', values: 0x9 1x200}
     alert_rule_test:
       - {alertname: TidemarkBackupDamaged, eval_time: 9m}

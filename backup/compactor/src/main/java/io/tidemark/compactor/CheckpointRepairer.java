@@ -3,11 +3,12 @@ package io.tidemark.compactor;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.EndCause;
+import io.tidemark.archive.checkpoint.LostCheckpoint;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
@@ -16,6 +17,7 @@ import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
@@ -27,33 +29,34 @@ import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
-import io.tidemark.storage.WriteResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /**
- * Rebuilds a missing checkpoint object, at the latest time that the other objects prove.
+ * Repairs a missing, damaged or outdated checkpoint object. The result has the later of two times:
+ * that of an intact copy, and the latest one that the other objects prove.
  *
- * <p>The result is always removed. The lost object held the owner's epoch and the state, so any
- * other state could let a deposed owner publish, or undo a removal. It names no cluster and no
- * retention, so maintenance expires nothing.
+ * <p>No object can show that the lost version was not a removal. So the result is removed, unless
+ * it derives from a copy and the task's cluster confirms that it still runs the task. Without a
+ * copy it names no cluster and no retention, so maintenance expires nothing.
  */
 public final class CheckpointRepairer {
-  private static final String UNKNOWN_CLUSTER_ID = "unknown";
-
   /**
    * A repair that has not been stored.
    *
-   * @param backup has the rebuilt checkpoint
-   * @param omissions the damage for which that checkpoint may lack times or the parent. A stored
+   * @param window empty if the repair has not needed the log, or could not read it
+   * @param omissions the damage for which {@code checkpoint} may lack times or the parent. A stored
    *     checkpoint is final, and would hide it.
    */
-  public record Plan(Backup backup, List<String> omissions) {
+  public record Plan(
+      LostCheckpoint lost, Checkpoint checkpoint, Optional<Window> window, List<String> omissions) {
     public Plan discardOmissions() {
-      return new Plan(backup, List.of());
+      return new Plan(lost, checkpoint, window, List.of());
     }
 
     /** Throws {@link DamagedBackupException} if there is an omission. */
@@ -78,22 +81,80 @@ public final class CheckpointRepairer {
     encryption = Encryption.load(location.keysetFile());
   }
 
-  /**
-   * Returns empty if the checkpoint object exists. It only reads.
-   *
-   * @throws DamagedBackupException if the other objects prove no time
-   */
+  /** As {@link #planRepair(Predicate)}, without a cluster to ask. */
   public Optional<Plan> planRepair() {
-    if (store.containsObject(layout.getCheckpointName())) {
-      return Optional.empty();
+    return planRepair(_ -> false);
+  }
+
+  /**
+   * Returns empty if the checkpoint object is intact. It only reads.
+   *
+   * @param isRunByCluster whether the task's cluster confirms that it has not removed the task
+   * @throws DamagedBackupException if no copy exists and the other objects prove no time
+   */
+  public Optional<Plan> planRepair(Predicate<TaskDescriptor> isRunByCluster) {
+    return LostCheckpoint.findLoss(store, layout)
+        .map(
+            lost ->
+                lost.copy()
+                    .map(copy -> planFromCopy(lost, copy))
+                    .orElseGet(() -> planFromLog(lost)))
+        .map(plan -> chooseState(plan, isRunByCluster));
+  }
+
+  private static Plan chooseState(Plan plan, Predicate<TaskDescriptor> isRunByCluster) {
+    Checkpoint checkpoint = plan.checkpoint();
+    return checkpoint.getState() == CheckpointState.REMOVED
+            || (plan.lost().copy().isPresent()
+                && isRunByCluster.test(checkpoint.task())
+                && !plan.lost().isRemovalProven())
+        ? plan
+        : new Plan(plan.lost(), closeCheckpoint(checkpoint), plan.window(), plan.omissions());
+  }
+
+  private static Checkpoint closeCheckpoint(Checkpoint checkpoint) {
+    return CheckpointTransitions.closeCheckpoint(checkpoint, checkpoint, EndCause.REPAIR);
+  }
+
+  private Plan planFromCopy(LostCheckpoint lost, Checkpoint copy) {
+    if (lost.hasFinalTime() || (copy.publication().isEmpty() && !mayHavePublished(copy))) {
+      return new Plan(lost, copy, Optional.empty(), List.of());
     }
-    Backup base = openBase();
+    try {
+      return planFromLog(lost);
+    } catch (DamagedBackupException e) {
+      return new Plan(lost, copy, Optional.empty(), List.of(String.valueOf(e.getMessage())));
+    }
+  }
+
+  /** The base manifest precedes the first publish, and only the window can have retired it. */
+  private boolean mayHavePublished(Checkpoint copy) {
+    return store.containsObject(layout.getWindowName())
+        || StoredDirectory.listByPrefix(store, layout.getManifestName(copy.task().startTs()))
+            .findAny()
+            .isPresent();
+  }
+
+  private Plan planFromLog(LostCheckpoint lost) {
+    Backup base =
+        openWindow(
+            lost.copy().filter(copy -> copy.publication().isPresent()).orElseGet(this::deriveBase));
+    Checkpoint origin = lost.copy().orElse(base.checkpoint());
     var log = LogBounds.surveyLog(base);
-    long provenTs =
-        findProvenTs(base, log, log.forkBoundary().map(ForkBoundary::getSafeEndPosition));
+    LongFunction<Checkpoint> raiseCheckpoint =
+        checkpointTs ->
+            CheckpointTransitions.raiseLostCheckpoint(
+                origin,
+                new Publication(
+                    checkpointTs, base.getPublication().snapshot(), log.streams(), log.lineages()));
+    Checkpoint upperBound = raiseCheckpoint.apply(log.maxTs());
+    Checkpoint checkpoint =
+        raiseCheckpoint.apply(
+            findProvenTs(upperBound, log.forkBoundary().map(ForkBoundary::getSafeEndPosition)));
+    long provenTs = checkpoint.getBaselineTs();
     List<String> omissions = new ArrayList<>(log.problems());
     log.forkBoundary()
-        .map(boundary -> findProvenTs(base, log, Optional.of(boundary.getConflictPosition())))
+        .map(boundary -> findProvenTs(upperBound, Optional.of(boundary.getConflictPosition())))
         .filter(possibleTs -> possibleTs > provenTs)
         .ifPresent(
             possibleTs ->
@@ -106,16 +167,20 @@ public final class CheckpointRepairer {
           "a snapshot or compacted log up to %s is missing or damaged"
               .formatted(Timestamps.format(maintainedTs)));
     }
-    findBaseProblem(base).ifPresent(omissions::add);
-    Checkpoint checkpoint = createCheckpoint(base, provenTs, log);
-    return Optional.of(
-        new Plan(new Backup(store, layout, encryption, checkpoint, base.window()), omissions));
+    if (lost.copy().isEmpty()) {
+      findBaseProblem(base).ifPresent(omissions::add);
+    }
+    // The lost version may have recorded the fork, which no owner may publish across.
+    return new Plan(
+        lost,
+        log.forkBoundary().isPresent() ? closeCheckpoint(checkpoint) : checkpoint,
+        Optional.of(base.window()),
+        omissions);
   }
 
-  private long findProvenTs(Backup base, LogBounds log, Optional<String> logEndPosition) {
+  private long findProvenTs(Checkpoint upperBound, Optional<String> logEndPosition) {
     return RecoveryPoint.resolveTarget(
-            new CheckpointOverlay(
-                store, layout, createCheckpoint(base, log.maxTs(), log), logEndPosition),
+            new CheckpointOverlay(store, layout, upperBound, logEndPosition),
             location,
             new RecoveryTarget.LatestProvable(),
             KeyRanges.ALL)
@@ -136,31 +201,14 @@ public final class CheckpointRepairer {
     }
   }
 
-  /** Creates the checkpoint, unless {@code plan} has omissions or the object has appeared. */
+  /** Stores the checkpoint, unless {@code plan} has omissions or the object has changed. */
   public void applyRepair(Plan plan) {
     plan.checkOmissions();
-    String name = layout.getCheckpointName();
-    switch (store.createObject(
-        name, CheckpointCodec.encodeCheckpoint(plan.backup().checkpoint()))) {
-      case WriteResult.Accepted _ -> {}
-      case WriteResult.Rejected _ ->
-          throw new UnavailableException(name + " exists now; run the command again");
-      case WriteResult.Unknown(Exception cause) ->
-          throw new UnavailableException(
-              "cannot create %s: %s".formatted(name, cause.getMessage()), cause);
-    }
+    plan.lost().storeCheckpoint(plan.checkpoint());
   }
 
-  private static Checkpoint createCheckpoint(Backup base, long checkpointTs, LogBounds log) {
-    Checkpoint running =
-        Checkpoint.createSynthetic(
-            base.checkpoint().task(),
-            new Publication(checkpointTs, base.getPublication().snapshot(), log.streams()));
-    return CheckpointTransitions.closeCheckpoint(running, running);
-  }
-
-  /** Opens the backup with its current window, and a checkpoint at its start time. */
-  private Backup openBase() {
+  /** Derives a checkpoint at the start time from the oldest snapshot. */
+  private Checkpoint deriveBase() {
     StoredDirectory first =
         StoredDirectory.listDirectories(createBase(0, Optional.empty(), "")).stream()
             .min(Comparator.comparingLong(StoredDirectory::afterTs))
@@ -171,15 +219,18 @@ public final class CheckpointRepairer {
                             .formatted(layout.getCheckpointName())));
     // After a truncation this is later than the task's start, and its snapshot may be gone.
     long startTs = first.afterTs();
-    Backup base =
-        StoredDirectory.listByPrefix(store, layout.getManifestName(startTs))
-            .map(ObjectSummary::name)
-            .map(name -> createBase(startTs, Optional.empty(), name))
-            .filter(CheckpointRepairer::hasIntactSnapshot)
-            .findFirst()
-            .map(this::addParent)
-            .orElseGet(() -> createBase(startTs, Optional.empty(), ""));
-    var view = new CheckpointOverlay(store, layout, base.checkpoint(), Optional.empty());
+    return StoredDirectory.listByPrefix(store, layout.getManifestName(startTs))
+        .map(ObjectSummary::name)
+        .map(name -> createBase(startTs, Optional.empty(), name))
+        .filter(CheckpointRepairer::hasIntactSnapshot)
+        .findFirst()
+        .map(this::addParent)
+        .orElseGet(() -> createBase(startTs, Optional.empty(), ""))
+        .checkpoint();
+  }
+
+  private Backup openWindow(Checkpoint checkpoint) {
+    var view = new CheckpointOverlay(store, layout, checkpoint, Optional.empty());
     try {
       return Backup.open(view, layout, encryption);
     } catch (DamagedObjectException _) {
@@ -189,15 +240,7 @@ public final class CheckpointRepairer {
 
   /** An empty {@code manifestName} stands for the default one. */
   private Backup createBase(long startTs, Optional<ParentLink> parent, String manifestName) {
-    var task =
-        new TaskDescriptor(
-            layout.task(),
-            layout.incarnation(),
-            UNKNOWN_CLUSTER_ID,
-            startTs,
-            Optional.empty(),
-            encryption.isEnabled(),
-            parent);
+    var task = TaskDescriptor.createRebuilt(layout, startTs, encryption.isEnabled(), parent);
     String name = manifestName.isEmpty() ? layout.getManifestName(startTs) : manifestName;
     Checkpoint checkpoint =
         Checkpoint.createSynthetic(

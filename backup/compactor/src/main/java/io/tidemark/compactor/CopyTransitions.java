@@ -16,9 +16,6 @@ import java.util.stream.Stream;
 
 /** The pure functions that decide what a copy takes from its source. They only ever add to it. */
 final class CopyTransitions {
-  /** The cluster ID of a checkpoint that {@link CheckpointRepairer} has rebuilt. */
-  private static final String REBUILT_CLUSTER_ID = "unknown";
-
   private CopyTransitions() {}
 
   /** Returns the first window of a copy: what {@code source} uses, without what it deletes. */
@@ -132,8 +129,7 @@ final class CopyTransitions {
 
   /** A rebuilt checkpoint has lost settings of its task. The copy keeps its own. */
   private static boolean isSameTask(TaskDescriptor copy, TaskDescriptor source) {
-    if (copy.clusterId().equals(REBUILT_CLUSTER_ID)
-        || source.clusterId().equals(REBUILT_CLUSTER_ID)) {
+    if (copy.isRebuilt() || source.isRebuilt()) {
       return source.incarnation().equals(copy.incarnation())
           && source.encrypted() == copy.encrypted();
     }

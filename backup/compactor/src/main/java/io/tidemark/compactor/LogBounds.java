@@ -34,12 +34,14 @@ import java.util.stream.Stream;
  * @param maxTs no later time can be proven
  * @param streams the first offset of each stream. A node can open the stream of an ended task again
  *     at a later offset, and its reports then prove nothing.
+ * @param lineages the longest lineages, or after a fork those of the checkpoint
  * @param forkBoundary present after a fork
  */
 record LogBounds(
     List<String> problems,
     long maxTs,
     Map<GroupId, OffsetRange> streams,
+    Map<GroupId, Lineage> lineages,
     Optional<ForkBoundary> forkBoundary) {
   private static final int MAX_CONCURRENT_READS = 64;
 
@@ -65,6 +67,8 @@ record LogBounds(
         .forEach(
             (group, lineage) ->
                 forkDetector.recordLineage(new GroupId(group), Lineage.fromMessage(lineage)));
+    Map<GroupId, Lineage> publishedLineages = backup.getPublication().lineages();
+    publishedLineages.forEach(forkDetector::recordLineage);
     long maxTs = getMaintainedTs(backup);
     Queue<String> problems = new ConcurrentLinkedQueue<>();
     var proof =
@@ -102,6 +106,9 @@ record LogBounds(
         List.copyOf(problems),
         maxTs,
         Maps.transformValues(firstOffsets, offset -> new OffsetRange(offset, offset)),
+        forkDetector.findFork().isPresent()
+            ? publishedLineages
+            : forkDetector.extendLineages(publishedLineages),
         forkDetector.findFork().map(fork -> findForkBoundary(backup, state, fork.lastValidTs())));
   }
 

@@ -178,7 +178,7 @@ class CheckpointRepairTest extends MaintenanceFixture {
     source.runWorkload(1, 2);
 
     assertThatThrownBy(() -> createRepairer().applyRepair(planned))
-        .hasMessageContaining("exists now");
+        .hasMessageContaining("was changed concurrently");
     assertThat(source.openBackup().checkpoint().getState()).isEqualTo(CheckpointState.RUNNING);
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
@@ -19,6 +20,15 @@ public final class ConditionalWriteProbe {
   private static final RetryPolicy RETRY_POLICY =
       RetryPolicy.ofFixedDelay(Duration.ofMillis(100)).withMaxAttempts(4);
 
+  /** The bucket tag with which an operator states that the storage has one server. */
+  public static final String SINGLE_SERVER_TAG = "tidemark-single-server";
+
+  /** Describes storage that {@linkplain ObjectStore#mayLoseReplacedObject may lose an object}. */
+  public static final String UNPROTECTED_STORAGE_MESSAGE =
+      "the storage ignores If-Match for a missing object, as MinIO does, and its bucket has no versioning. With several servers, it deletes an object whose writer is killed. Enable versioning on the bucket, or, if the storage has one server, set the bucket tag "
+          + SINGLE_SERVER_TAG
+          + "=true and allow s3:GetBucketTagging (docs/storage.md)";
+
   private static final String UNUSED_ETAG = "0".repeat(32);
   private static final String MISSING_OBJECT_WARNING =
       "this storage ignores If-Match for a missing object, so deny the deletion of checkpoint.json, window and keys in its bucket policy (docs/storage.md)";
@@ -30,7 +40,8 @@ public final class ConditionalWriteProbe {
    * permitted.
    *
    * @return a warning if storage ignores {@code If-Match} for a missing object. That is harmless
-   *     while nobody deletes a replaceable object, so it is no reason to refuse the storage.
+   *     while nothing deletes a replaceable object.
+   * @throws InvalidInputException if such storage may itself delete one
    * @throws UnavailableException if storage is unreachable
    * @throws StorageAccessException if storage refuses a request, ignores its condition, or lists
    *     out of order
@@ -40,15 +51,37 @@ public final class ConditionalWriteProbe {
     return RETRY_POLICY.callWithRetries(() -> probeDirectory(store, directory));
   }
 
+  /**
+   * Returns whether storage accepts {@code If-Match} for the missing object {@code probeName}, or
+   * denies the test of that. It deletes the object if permitted.
+   *
+   * @throws UnavailableException if storage is unreachable
+   */
+  public static boolean mayIgnoreConditions(ObjectStore store, String probeName) {
+    try {
+      if (replaceMissingObject(store, probeName).isEmpty()) {
+        return false;
+      }
+      deleteIfPermitted(store, List.of(probeName));
+    } catch (StorageAccessException e) {
+      logger.info(
+          "Assuming that storage ignores If-Match for a missing object: {}", e.getMessage());
+    }
+    return true;
+  }
+
+  private static Optional<String> replaceMissingObject(ObjectStore store, String name) {
+    return store.mayReplaceMissingObjects()
+        ? findEtag(store.replaceObject(name, new byte[] {1}, UNUSED_ETAG))
+        : Optional.empty();
+  }
+
   private static Optional<String> probeDirectory(ObjectStore store, String directory) {
     String namePrefix = directory + "probe-" + UUID.randomUUID();
     List<String> names = List.of(namePrefix + "-1", namePrefix + "-2", namePrefix + "-3");
     // The order of creation is neither the order of the names nor its reverse.
     String name = names.get(1);
-    Optional<String> unexpectedEtag =
-        store.mayReplaceMissingObjects()
-            ? findEtag(store.replaceObject(name, new byte[] {1}, UNUSED_ETAG))
-            : Optional.empty();
+    Optional<String> unexpectedEtag = replaceMissingObject(store, name);
     String firstEtag =
         unexpectedEtag.orElseGet(
             () -> requireAccepted(store.createObject(name, new byte[] {1}), "If-None-Match"));
@@ -65,6 +98,9 @@ public final class ConditionalWriteProbe {
       requireAccepted(store.createObject(names.getLast(), new byte[] {1}), "If-None-Match");
       checkListing(store, directory, namePrefix, names);
       checkListing(store, directory, names.getFirst(), names.subList(1, names.size()));
+      if (unexpectedEtag.isPresent() && store.mayLoseReplacedObject(name)) {
+        throw new InvalidInputException(UNPROTECTED_STORAGE_MESSAGE);
+      }
     } finally {
       deleteIfPermitted(store, names);
     }

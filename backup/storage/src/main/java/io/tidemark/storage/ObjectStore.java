@@ -54,6 +54,15 @@ public interface ObjectStore extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns whether an interrupted replacement of the existing object {@code name} might delete it.
+   * Ask only of storage that has been found to accept an ETag for a missing object. Such storage is
+   * safe if it keeps versions, or if the operator has stated that it has one server.
+   */
+  default boolean mayLoseReplacedObject(String name) {
+    return false;
+  }
+
   /** Writes an object durably if it does not exist. */
   WriteResult createObject(String name, byte[] content);
 

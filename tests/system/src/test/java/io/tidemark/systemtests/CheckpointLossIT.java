@@ -12,6 +12,7 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
 import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +95,49 @@ class CheckpointLossIT {
 
     assertThat(cli.run("backup", "list", storage, "--task=damaged").stdout()).contains("removed");
     cli.run("backup", "verify", storage, "--task=damaged").assertSuccess();
+  }
+
+  @Test
+  void repairKeepsARemovalWhoseFinalCopyIsLostAndWhoseMirrorPrecedesIt() {
+    BackupLayout layout = startTask("revived");
+    byte[] runningMirror =
+        store.getObject(layout.getMirrorCheckpointName()).orElseThrow().content();
+    cli.run("task", "wait", "revived", "--until=now").assertSuccess();
+    cli.run("task", "remove", "revived").assertSuccess();
+    long removedTs = Long.parseLong(readCheckpointTs("revived"));
+    store.deleteObjects(
+        List.of(
+            layout.getCheckpointName(),
+            layout.getFinalCheckpointName(),
+            layout.getMirrorCheckpointName()));
+    store.putImmutable(layout.getMirrorCheckpointName(), runningMirror);
+
+    cli.run("backup", "repair", storage, "--task=revived", "--yes").assertSuccess();
+
+    assertThat(Long.parseLong(readCheckpointTs("revived"))).isGreaterThanOrEqualTo(removedTs);
+    assertThat(cli.run("backup", "list", storage, "--task=revived").stdout()).contains("removed");
+    cli.run("backup", "verify", storage, "--task=revived").assertSuccess();
+  }
+
+  @Test
+  void repairedTaskContinuesIfItsClusterStillRunsIt() {
+    BackupLayout layout = startTask("kept");
+    fixture.getCluster().killProcess("coordinator-1");
+    long publishedTs = Long.parseLong(readCheckpointTs("kept"));
+    store.deleteObjects(List.of(layout.getCheckpointName()));
+    store.putImmutable(layout.getCheckpointName(), new byte[10]);
+    cli.run("kv", "put", "kept", "without an owner").assertSuccess();
+
+    CliResult repair = cli.run("backup", "repair", storage, "--task=kept", "--yes");
+    long repairedTs = Long.parseLong(readCheckpointTs("kept"));
+    fixture.getCluster().startProcess("coordinator-1");
+
+    assertThat(repair.assertSuccess().stdout()).contains("stays running");
+    assertThat(repairedTs).isGreaterThanOrEqualTo(publishedTs);
+    cli.run("task", "wait", "kept", "--until=now").assertSuccess();
+    cli.run("backup", "verify", storage, "--task=kept").assertSuccess();
+    assertThat(cli.run("export", storage, "--task=kept", "--to=latest").stdout())
+        .contains("without an owner");
   }
 
   @Test

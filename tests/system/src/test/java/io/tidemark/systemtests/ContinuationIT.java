@@ -108,8 +108,11 @@ class ContinuationIT {
     long restoredTs = runLoadAndKills(cluster);
 
     for (int index = 0; index < 2; index++) {
+      String clusterId = cluster.loadConfig().clusterId();
       destroyCluster(cluster);
-      runOnBackup("backup close --yes --wait=1s", selectIncarnation(generations.getLast()))
+      runOnBackup(
+              "backup close --yes --lost-cluster=" + clusterId,
+              selectIncarnation(generations.getLast()))
           .assertSuccess();
       cluster = fixture.startTargetCluster(ContinuationIT::configureCluster);
       continueBackup(cluster, restoredTs);

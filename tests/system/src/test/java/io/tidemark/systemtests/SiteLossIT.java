@@ -79,7 +79,7 @@ class SiteLossIT {
     runUnderLoad(
         source,
         () -> {
-          runOnBackup("backup close --yes --wait=5s")
+          runOnBackup("backup close --yes --lost-cluster=" + source.loadConfig().clusterId())
               .assertFailure(ExitCode.FAILURE, "still writing its checkpoint");
           // Payments continue after the last publish, so the restored time is in the middle of the
           // load.
@@ -88,7 +88,8 @@ class SiteLossIT {
     killProcesses(source, ProcessRole.NODE);
     killProcesses(source, ProcessRole.COMPACTOR);
 
-    runOnBackup("backup close --yes --wait=1s").assertSuccess();
+    runOnBackup("backup close --yes --lost-cluster=" + source.loadConfig().clusterId())
+        .assertSuccess();
     try (ObjectStore store = source.openStorage()) {
       var layout = new BackupLayout(TASK, new IncarnationId(parent));
       Window window = Backup.open(store, layout, Encryption.NONE).window();

@@ -3,19 +3,21 @@ package io.tidemark.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.metadata.election.Election;
 import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.history.LedgerKeys;
 import io.tidemark.testkit.storage.StorageFault;
 import io.tidemark.testkit.storage.StorageRule;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,9 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Storage faults whose effect outlasts them, or reaches another task. */
 class StorageFaultLimitsIT {
-  /** A write that was in flight when the fault began makes one attempt refuse. */
-  private static final int MAX_CLOSE_ATTEMPTS = 3;
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path directory;
 
@@ -62,20 +61,18 @@ class StorageFaultLimitsIT {
         .hasMessageContaining("healthy task's epoch");
   }
 
-  /** Expected to fail: nothing that the command can reach differs from a lost cluster. */
   @Test
-  void knownIssueCloseEndsTheTaskOfAClusterThatIsCutOff() {
+  void closeKeepsTheTaskOfAClusterThatIsCutOffFromStorage() {
     BackupLayout layout = startTask("cut-off");
     rule = StorageRule.of(_ -> true, StorageFault.Reject.SLOW_DOWN);
     fixture.faults.storage().addRule(rule);
 
-    var _ = IntStream.range(0, MAX_CLOSE_ATTEMPTS).anyMatch(_ -> closeBackup(layout));
+    closeBackup(layout).assertFailure(ExitCode.USAGE_ERROR, "--lost-cluster");
+    closeBackup(layout, "--cluster=" + fixture.cluster.getConfigFile())
+        .assertFailure(ExitCode.FAILURE, "as a live task");
 
     fixture.writeKey(LedgerKeys.getBalanceKey(1));
-    CheckpointState state = fixture.readCheckpoint(layout).getState();
-    assertThatThrownBy(() -> assertThat(state).isEqualTo(CheckpointState.RUNNING))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: " + CheckpointState.REMOVED);
+    assertThat(fixture.readCheckpoint(layout).getState()).isEqualTo(CheckpointState.RUNNING);
   }
 
   private static BackupLayout startTask(String name) {
@@ -84,13 +81,12 @@ class StorageFaultLimitsIT {
     return layout;
   }
 
-  /** The command has no configuration of the cluster, and reaches storage past the proxy. */
-  private static boolean closeBackup(BackupLayout layout) {
+  /** The command reaches storage past the proxy. */
+  private static CliResult closeBackup(BackupLayout layout, String... options) {
     String storage = "--storage=" + fixture.cluster.getStorageUrl();
+    String[] command = {"backup", "close", storage, "--task=" + layout.task(), "--yes"};
     return Cli.create()
-            .withEnvironment(fixture.cluster.getEnvironment())
-            .run("backup", "close", storage, "--task=" + layout.task(), "--yes", "--wait=1s")
-            .exitCode()
-        == 0;
+        .withEnvironment(fixture.cluster.getEnvironment())
+        .run(ObjectArrays.concat(command, options, String.class));
   }
 }

@@ -20,18 +20,22 @@ import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.input.ReversedLinesFileReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to start processes and wait until they serve. Each step may take {@code stepTimeout}.
  * The attempt fails early if a process that it started exits. Not thread-safe.
  */
 final class Startup {
+  private static final Logger logger = LoggerFactory.getLogger(Startup.class);
   private static final int LOG_TAIL_LINES = 10;
 
   private final ClusterDirectory directory;
@@ -70,7 +74,7 @@ final class Startup {
             .toList();
     startStoppedProcesses(dependencies);
     if (plan.hasObjectStore()) {
-      waitFor("the object store", () -> Minio.createBucket(plan));
+      waitFor("the object store", this::prepareBucket);
     }
     dependencies.forEach(this::waitUntilHealthy);
     // Connecting also waits for metadata servers that run on other machines.
@@ -86,7 +90,30 @@ final class Startup {
 
   /** Starts {@code process} and waits until it has bound its ports. */
   void startProcess(ProcessSpec process) {
+    if (process.role() == ProcessRole.COORDINATOR
+        && plan.hasObjectStore()
+        && !Files.exists(getBucketMarker())) {
+      // Release 0.6.0 has not tagged the bucket, and a rolling upgrade runs no 'cluster up'.
+      try {
+        prepareBucket();
+      } catch (UnavailableException e) {
+        logger.warn("Run 'tidemark cluster up' before the next 'task start': {}", e.getMessage());
+      }
+    }
     startBatch(List.of(process));
+  }
+
+  private void prepareBucket() {
+    Minio.createBucket(plan);
+    try {
+      Files.write(getBucketMarker(), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Path getBucketMarker() {
+    return directory.getConfigFile().resolveSibling("bucket-prepared");
   }
 
   void waitUntilHealthy(ProcessSpec process) {

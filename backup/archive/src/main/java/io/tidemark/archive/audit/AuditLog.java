@@ -72,7 +72,7 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
   }
 
   /**
-   * Returns whether an entry proves that {@code backup close} has removed the incarnation.
+   * Returns whether an entry proves a {@code backup close}, which in release 0.5.0 stored no copy.
    *
    * @throws DamagedBackupException if an entry is damaged, which leaves the answer unknown
    */

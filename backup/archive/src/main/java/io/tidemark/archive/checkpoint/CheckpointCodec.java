@@ -35,7 +35,13 @@ public final class CheckpointCodec {
   private CheckpointCodec() {}
 
   public static byte[] encodeCheckpoint(Checkpoint checkpoint) {
-    byte[] fields = MAPPER.writeValueAsBytes(CheckpointDocument.fromCheckpoint(checkpoint));
+    return encodeMirror(new CheckpointMirror.Content(checkpoint, /* isSynchronous= */ false));
+  }
+
+  static byte[] encodeMirror(CheckpointMirror.Content content) {
+    byte[] fields =
+        MAPPER.writeValueAsBytes(
+            CheckpointDocument.fromCheckpoint(content.checkpoint(), content.isSynchronous()));
     // Encoding adds to the lag, so the checksum replaces the closing brace without a second pass.
     String ending = ",\"%s\":\"%s\"}".formatted(CHECKSUM_FIELD, computeChecksum(fields));
     return Bytes.concat(Arrays.copyOf(fields, fields.length - 1), ending.getBytes(UTF_8));
@@ -49,6 +55,10 @@ public final class CheckpointCodec {
    * @throws TidemarkException if it is intact but has an unsupported format version
    */
   public static Checkpoint decodeCheckpoint(String objectName, byte[] content) {
+    return decodeMirror(objectName, content).checkpoint();
+  }
+
+  static CheckpointMirror.Content decodeMirror(String objectName, byte[] content) {
     try {
       if (!(MAPPER.readTree(content) instanceof ObjectNode fields)) {
         throw new IllegalArgumentException("the content is not a JSON object");
@@ -62,7 +72,9 @@ public final class CheckpointCodec {
           storedChecksum,
           computedChecksum);
       checkFormatVersion(objectName, fields.required("format_version").intValue());
-      return MAPPER.treeToValue(fields, CheckpointDocument.class).toCheckpoint();
+      CheckpointDocument document = MAPPER.treeToValue(fields, CheckpointDocument.class);
+      return new CheckpointMirror.Content(
+          document.toCheckpoint(), Boolean.TRUE.equals(document.synchronousMirror()));
     } catch (JacksonException | IllegalArgumentException | InvalidInputException e) {
       throw new DamagedBackupException(
           "checkpoint %s is damaged: %s".formatted(objectName, e.getMessage()), e);

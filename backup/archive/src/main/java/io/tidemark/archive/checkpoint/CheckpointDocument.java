@@ -47,7 +47,12 @@ record CheckpointDocument(
     @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         List<ClockStepEntry> clockSteps,
     @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable ParentEntry parent) {
+        @Nullable ParentEntry parent,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Boolean rebuilt,
+    @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable EndCause endedBy,
+    @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Boolean synchronousMirror) {
 
   static final int FORMAT_VERSION = 1;
 
@@ -104,7 +109,7 @@ record CheckpointDocument(
     }
   }
 
-  static CheckpointDocument fromCheckpoint(Checkpoint checkpoint) {
+  static CheckpointDocument fromCheckpoint(Checkpoint checkpoint, boolean isSynchronousMirror) {
     TaskDescriptor task = checkpoint.task();
     Optional<Publication> publication = checkpoint.publication();
     return new CheckpointDocument(
@@ -128,7 +133,10 @@ record CheckpointDocument(
         publication.map(Publication::clockSteps).orElse(List.of()).stream()
             .map(step -> new ClockStepEntry(step.afterTs(), step.untilTs()))
             .toList(),
-        task.parent().map(ParentEntry::fromLink).orElse(null));
+        task.parent().map(ParentEntry::fromLink).orElse(null),
+        task.isRebuilt(),
+        checkpoint.lifecycle().endCause().orElse(null),
+        isSynchronousMirror ? true : null);
   }
 
   Checkpoint toCheckpoint() {
@@ -151,8 +159,12 @@ record CheckpointDocument(
             startTs,
             Optional.ofNullable(retentionMillis).map(Duration::ofMillis),
             encrypted,
-            Optional.ofNullable(parent).map(ParentEntry::toLink));
-    var lifecycle = new Lifecycle(state, intentVersion, Optional.ofNullable(failureReason));
+            Optional.ofNullable(parent).map(ParentEntry::toLink),
+            // Release 0.6.0 stores only the placeholder.
+            rebuilt != null ? rebuilt : clusterId.equals(TaskDescriptor.REBUILT_CLUSTER_ID));
+    var lifecycle =
+        new Lifecycle(
+            state, intentVersion, Optional.ofNullable(failureReason), Optional.ofNullable(endedBy));
     return new Checkpoint(descriptor, revision, toOwner(), lifecycle, toPublication(), toOffsets());
   }
 

@@ -6,33 +6,41 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.StateObject;
 import io.tidemark.archive.StateObject.Version;
 import io.tidemark.archive.WriteSender;
-import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoredObject;
-import io.tidemark.storage.WriteResult;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A second object with the checkpoint, on storage that {@linkplain
- * ObjectStore#mayReplaceMissingObjects may replace missing objects}. Such storage can lose the
- * checkpoint object during a write, and lets a delayed write create an earlier version of it.
+ * A second object with the checkpoint, on storage that ignores {@code If-Match} for a missing
+ * object. Such storage can lose the checkpoint object during a write, and lets a delayed write
+ * create an earlier version of it. See journal/checkpoint-mirror.md.
  *
- * <p>Invariant: once the mirror exists, it holds each version other than a removal before that
- * version's write is acknowledged, and its revision only rises. Not thread-safe.
+ * <p>Invariant: an intact mirror holds each version other than a removal before that version's
+ * write is acknowledged, and its revision only rises. Not thread-safe.
  */
 public final class CheckpointMirror {
   private static final Logger logger = LoggerFactory.getLogger(CheckpointMirror.class);
 
+  /**
+   * An intact mirror.
+   *
+   * @param isSynchronous whether the owner writes no revision until the mirror has the previous
+   *     one. The mirror of release 0.6.0 can lack any number of publishes. An owner of that release
+   *     clears the flag with its claim, before it publishes.
+   */
+  record Content(Checkpoint checkpoint, boolean isSynchronous) {}
+
   private final ObjectStore store;
   private final BackupLayout layout;
 
-  /** The value is empty if the object is damaged. */
-  private final StateObject<Optional<Checkpoint>> object;
+  /** The value is empty if the object is damaged or retired. */
+  private final StateObject<Optional<Content>> object;
 
-  private @Nullable Version<Optional<Checkpoint>> lastVersion;
+  private @Nullable Version<Optional<Content>> lastVersion;
+  private boolean isRetired;
 
   public CheckpointMirror(ObjectStore store, BackupLayout layout) {
     this.store = store;
@@ -42,7 +50,7 @@ public final class CheckpointMirror {
             store,
             layout.getMirrorCheckpointName(),
             this::decodeMirror,
-            checkpoint -> CheckpointCodec.encodeCheckpoint(checkpoint.orElseThrow()));
+            content -> content.map(CheckpointCodec::encodeMirror).orElse(new byte[0]));
   }
 
   /**
@@ -51,86 +59,71 @@ public final class CheckpointMirror {
    */
   public Checkpoint resolveCheckpoint(Checkpoint stored) {
     Checkpoint resolved = new FinalCheckpoint(store, layout).resolveCheckpoint(stored);
-    return resolved.getState() == CheckpointState.REMOVED
+    return resolved.getState() == CheckpointState.REMOVED || !store.mayReplaceMissingObjects()
         ? resolved
-        : findCheckpoint()
+        : findContent()
+            .map(Content::checkpoint)
             .filter(mirrored -> mirrored.revision() >= stored.revision())
             .orElse(stored);
   }
 
-  /** Returns the version that a missing checkpoint object had, if another object has it. */
-  public Optional<Checkpoint> findLostVersion() {
-    return store.containsObject(layout.getCheckpointName())
-        ? Optional.empty()
-        : new FinalCheckpoint(store, layout)
-            .findCopy()
-            .or(() -> findCheckpoint().map(this::applyAuditedClose));
+  /** Returns whether an owner has found that storage ignores a condition, and keeps the mirror. */
+  public boolean isMaintained() {
+    return store.mayReplaceMissingObjects()
+        && findContent().filter(Content::isSynchronous).isPresent();
   }
 
-  /** The {@code backup close} of release 0.5.0 stores an audit entry, but no final copy. */
-  private Checkpoint applyAuditedClose(Checkpoint mirrored) {
-    return new AuditLog(store, layout).containsClose()
-        ? CheckpointTransitions.closeCheckpoint(mirrored, mirrored)
-        : mirrored;
-  }
-
-  /**
-   * Creates the checkpoint object unless it exists. If the write is delayed, the mirror prevails.
-   *
-   * @param lost the result of {@link #findLostVersion}
-   * @throws UnavailableException if the outcome is unknown
-   */
-  public void restoreObject(Checkpoint lost) {
-    String name = layout.getCheckpointName();
-    logger.warn("Creating the missing {} from its copy, at revision {}", name, lost.revision());
-    if (store.createObject(name, CheckpointCodec.encodeCheckpoint(lost))
-        instanceof WriteResult.Unknown(Exception cause)) {
-      throw new UnavailableException(
-          "cannot create %s: %s".formatted(name, cause.getMessage()), cause);
-    }
-  }
-
-  /** Reads the mirror. Returns empty if it is absent or damaged. */
-  Optional<Checkpoint> findCheckpoint() {
+  /** Reads the mirror. Returns empty if it is absent, damaged or retired. */
+  Optional<Content> findContent() {
     return findVersion().flatMap(Version::value);
   }
 
   /**
-   * Stores {@code next}, which the checkpoint object has accepted. Throws {@link
-   * UnavailableException} after a failure, also if the mirror holds a later version: that one need
-   * not derive from {@code next}.
+   * Stores {@code next}, which the checkpoint object has accepted.
    *
-   * @param mayCreate whether to create an absent mirror. Every later writer must maintain it.
+   * @throws UnavailableException after a failure, also if the mirror holds a later version: that
+   *     one need not derive from {@code next}
    */
-  void storeCheckpoint(Checkpoint next, boolean mayCreate, WriteSender writeSender) {
-    if (!store.mayReplaceMissingObjects() || next.getState() == CheckpointState.REMOVED) {
+  void storeCheckpoint(Checkpoint next, MirrorPolicy policy, WriteSender writeSender) {
+    if (!store.mayReplaceMissingObjects() || isRetired) {
       return;
     }
     var current = Optional.ofNullable(lastVersion).or(this::findVersion);
-    Optional<Checkpoint> mirrored = current.flatMap(Version::value);
-    if (mirrored.equals(Optional.of(next)) || (current.isEmpty() && !mayCreate)) {
-      return;
+    Optional<Content> stored = current.flatMap(Version::value);
+    Optional<Content> expected =
+        switch (policy) {
+          case PRESERVE -> stored.map(content -> new Content(next, content.isSynchronous()));
+          case MAINTAIN -> Optional.of(new Content(next, /* isSynchronous= */ true));
+          case RETIRE -> Optional.empty();
+        };
+    if (!expected.equals(stored)) {
+      lastVersion = null;
+      if (stored
+          .map(Content::checkpoint)
+          .filter(known -> known.revision() >= next.revision() && !known.equals(next))
+          .isPresent()) {
+        throw new UnavailableException(object.name() + " was changed concurrently");
+      }
+      lastVersion = object.writeVersion(expected, current.map(Version::etag), writeSender);
     }
-    lastVersion = null;
-    if (mirrored.filter(known -> known.revision() >= next.revision()).isPresent()) {
-      throw new UnavailableException(object.name() + " was changed concurrently");
-    }
-    lastVersion = object.writeVersion(Optional.of(next), current.map(Version::etag), writeSender);
+    isRetired = policy == MirrorPolicy.RETIRE;
   }
 
-  private Optional<Version<Optional<Checkpoint>>> findVersion() {
-    Optional<Version<Optional<Checkpoint>>> version =
-        store.mayReplaceMissingObjects() ? object.readVersion() : Optional.empty();
+  private Optional<Version<Optional<Content>>> findVersion() {
+    Optional<Version<Optional<Content>>> version = object.readVersion();
     lastVersion = version.orElse(null);
     return version;
   }
 
   /** Damage to the mirror alone must not make an intact backup unreadable. */
-  private Optional<Checkpoint> decodeMirror(StoredObject stored) {
+  private Optional<Content> decodeMirror(StoredObject stored) {
+    if (stored.content().length == 0) {
+      return Optional.empty();
+    }
     try {
       return Optional.of(
-              CheckpointCodec.decodeCheckpoint(layout.getMirrorCheckpointName(), stored.content()))
-          .filter(checkpoint -> checkpoint.getIncarnation().equals(layout.incarnation()));
+              CheckpointCodec.decodeMirror(layout.getMirrorCheckpointName(), stored.content()))
+          .filter(content -> content.checkpoint().getIncarnation().equals(layout.incarnation()));
     } catch (DamagedBackupException e) {
       logger.warn("Ignoring the checkpoint's mirror until its next write: {}", e.getMessage());
       return Optional.empty();

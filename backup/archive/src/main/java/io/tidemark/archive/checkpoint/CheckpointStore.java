@@ -9,13 +9,16 @@ import io.tidemark.archive.StateObject.Version;
 import io.tidemark.archive.WriteSender;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StorageAccessException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and conditionally writes one incarnation's checkpoint. It remembers the last version that
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class CheckpointStore {
+  private static final Logger logger = LoggerFactory.getLogger(CheckpointStore.class);
   private static final int MAX_WRITE_ATTEMPTS = 3;
 
   /** An update competes with an owner that publishes several times a second. */
@@ -31,25 +35,23 @@ public final class CheckpointStore {
 
   private final StateObject<Checkpoint> object;
   private final CheckpointMirror mirror;
-  private final BooleanSupplier mayCreateMirror;
+  private final FinalCheckpoint finalCheckpoint;
+  private final Supplier<MirrorPolicy> mirrorPolicy;
   private final WriteSender writeSender;
   private @Nullable Version<Checkpoint> lastVersion;
 
   public CheckpointStore(ObjectStore store, BackupLayout layout) {
-    this(store, layout, WriteSender.DIRECT, () -> false);
+    this(store, layout, WriteSender.DIRECT, () -> MirrorPolicy.PRESERVE);
   }
 
-  /**
-   * Opens the checkpoint for its owner.
-   *
-   * @param mayCreateMirror whether every writer of the cluster maintains a {@link CheckpointMirror}
-   */
+  /** Opens the checkpoint for its owner. */
   public CheckpointStore(
       ObjectStore store,
       BackupLayout layout,
       WriteSender writeSender,
-      BooleanSupplier mayCreateMirror) {
-    this.mayCreateMirror = mayCreateMirror;
+      Supplier<MirrorPolicy> mirrorPolicy) {
+    this.mirrorPolicy = mirrorPolicy;
+    this.finalCheckpoint = new FinalCheckpoint(store, layout);
     this.writeSender = writeSender;
     this.mirror = new CheckpointMirror(store, layout);
     String name = layout.getCheckpointName();
@@ -130,17 +132,57 @@ public final class CheckpointStore {
    */
   public void replaceVersion(Version<Checkpoint> current, Checkpoint next) {
     lastVersion = null;
-    Version<Checkpoint> stored =
-        next.equals(current.value())
-            ? current
-            : object.writeVersion(next, Optional.of(current.etag()), writeSender);
-    mirror.storeCheckpoint(next, mayCreateMirror.getAsBoolean(), writeSender);
+    boolean isRemoval = next.getState() == CheckpointState.REMOVED;
+    Version<Checkpoint> stored = current;
+    if (!next.equals(current.value())) {
+      if (!isRemoval) {
+        // Readers see the checkpoint object, so it must not get further ahead of the mirror.
+        mirror.storeCheckpoint(current.value(), MirrorPolicy.PRESERVE, writeSender);
+      }
+      stored = object.writeVersion(next, Optional.of(current.etag()), writeSender);
+    }
+    if (isRemoval) {
+      mirrorRemoval(next);
+    } else {
+      mirror.storeCheckpoint(next, mirrorPolicy.get(), writeSender);
+    }
     lastVersion = stored;
   }
 
-  /** Creates a missing checkpoint object again, if it has a copy. */
+  /** The final copy is the second object of a removal, so a failing mirror does not delay one. */
+  private void mirrorRemoval(Checkpoint removed) {
+    try {
+      mirror.storeCheckpoint(removed, MirrorPolicy.PRESERVE, writeSender);
+    } catch (UnavailableException | StorageAccessException e) {
+      logger.warn("The mirror lacks the removal: {}", e.getMessage());
+    }
+  }
+
+  /**
+   * Creates a missing checkpoint object again, from its final copy or a synchronous mirror. Only
+   * the owner of a registered task may call it. If the write is delayed, the mirror prevails.
+   *
+   * @throws DamagedBackupException if it has no such copy
+   */
   public void restoreLostObject() {
-    mirror.findLostVersion().ifPresent(mirror::restoreObject);
+    object.updateValue(
+        StateObject.BRIEF_RETRIES, stored -> stored.or(() -> Optional.of(readTrustedCopy())));
+  }
+
+  private Checkpoint readTrustedCopy() {
+    Checkpoint copy =
+        finalCheckpoint
+            .findCopy()
+            .or(
+                () ->
+                    mirror
+                        .findContent()
+                        .filter(CheckpointMirror.Content::isSynchronous)
+                        .map(CheckpointMirror.Content::checkpoint))
+            .orElseThrow(this::createMissingFailure);
+    logger.warn(
+        "Creating the missing {} from its copy, at revision {}", object.name(), copy.revision());
+    return copy;
   }
 
   private TransitionResult decideAndWrite(Transition transition, long minRevision) {
@@ -179,8 +221,12 @@ public final class CheckpointStore {
   }
 
   private Version<Checkpoint> readVersion() {
-    return findVersion()
-        .orElseThrow(
-            () -> new DamagedBackupException("checkpoint " + object.name() + " is missing"));
+    return findVersion().orElseThrow(this::createMissingFailure);
+  }
+
+  private DamagedBackupException createMissingFailure() {
+    return new DamagedBackupException(
+        "checkpoint %s is missing; rebuild it with 'tidemark backup repair'"
+            .formatted(object.name()));
   }
 }

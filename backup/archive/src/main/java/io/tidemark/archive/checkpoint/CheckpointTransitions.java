@@ -93,12 +93,18 @@ public final class CheckpointTransitions {
         : new Reject(RejectionReason.ILLEGAL_STATE);
   }
 
+  /** As {@link #closeCheckpoint(Checkpoint, Checkpoint, EndCause)}, for {@link EndCause#CLOSE}. */
+  public static Checkpoint closeCheckpoint(Checkpoint current, Checkpoint observed) {
+    return closeCheckpoint(current, observed, EndCause.CLOSE);
+  }
+
   /**
    * Removes an incarnation without its cluster. No claim or publish can follow.
    *
    * @throws InvalidInputException if {@code current} is a later version than {@code observed}
    */
-  public static Checkpoint closeCheckpoint(Checkpoint current, Checkpoint observed) {
+  public static Checkpoint closeCheckpoint(
+      Checkpoint current, Checkpoint observed, EndCause cause) {
     if (current.getState() == CheckpointState.REMOVED) {
       return current;
     }
@@ -108,7 +114,16 @@ public final class CheckpointTransitions {
               .formatted(current.getIncarnation(), observed.revision(), current.revision()));
     }
     return current.withLifecycle(
-        new Lifecycle(CheckpointState.REMOVED, current.lifecycle().intentVersion() + 1));
+        new Lifecycle(
+            CheckpointState.REMOVED,
+            current.lifecycle().intentVersion() + 1,
+            Optional.empty(),
+            Optional.of(cause)));
+  }
+
+  /** Raises a copy of a lost checkpoint to {@code proven}, unless the copy is later. */
+  public static Checkpoint raiseLostCheckpoint(Checkpoint copy, Publication proven) {
+    return proven.checkpointTs() < copy.getBaselineTs() ? copy : copy.withPublication(proven);
   }
 
   /** Records {@code steps}, unless nothing is published yet or the incarnation is removed. */

@@ -36,34 +36,15 @@ public record FinalCheckpoint(ObjectStore store, BackupLayout layout) {
 
   /** Returns {@code stored}, or the copy if {@code stored} precedes the removal. */
   public Checkpoint resolveCheckpoint(Checkpoint stored) {
-    return stored.getState() == CheckpointState.REMOVED ? stored : findCopy().orElse(stored);
+    return stored.getState() == CheckpointState.REMOVED || !store.mayReplaceMissingObjects()
+        ? stored
+        : findCopy().orElse(stored);
   }
 
-  /**
-   * As {@link CheckpointMirror#findLostVersion}, but also beside a damaged copy. Only a removal
-   * creates the copy, so it then returns the mirror's version as removed, or empty without a
-   * mirror.
-   */
-  public Optional<Checkpoint> findVersionForRepair() {
-    var mirror = new CheckpointMirror(store, layout);
-    return store.containsObject(layout.getCheckpointName()) || !isCopyDamaged()
-        ? mirror.findLostVersion()
-        : mirror.findCheckpoint().map(last -> CheckpointTransitions.closeCheckpoint(last, last));
-  }
-
-  private boolean isCopyDamaged() {
-    try {
-      var _ = ChecksumRetries.readIntact(this::findCopy);
-      return false;
-    } catch (DamagedBackupException _) {
-      return true;
-    }
-  }
-
+  /** Reads the copy, or throws {@link DamagedBackupException}. */
   Optional<Checkpoint> findCopy() {
-    return store.mayReplaceMissingObjects()
-        ? store.getObject(layout.getFinalCheckpointName()).map(this::decodeCopy)
-        : Optional.empty();
+    return ChecksumRetries.readIntact(
+        () -> store.getObject(layout.getFinalCheckpointName()).map(this::decodeCopy));
   }
 
   private Checkpoint decodeCopy(StoredObject object) {

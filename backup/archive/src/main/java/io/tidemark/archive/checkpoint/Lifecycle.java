@@ -9,9 +9,19 @@ import java.util.Optional;
  *     stored version reaches its own, with its state. Comparing only states would not do: a
  *     timed-out resume could land after a pause that found the object still paused.
  * @param failureReason why the task failed, if it did
+ * @param endCause empty unless the incarnation was removed without its owner. Releases before 0.7.0
+ *     stored none.
  */
-public record Lifecycle(CheckpointState state, long intentVersion, Optional<String> failureReason) {
+public record Lifecycle(
+    CheckpointState state,
+    long intentVersion,
+    Optional<String> failureReason,
+    Optional<EndCause> endCause) {
   static final Lifecycle INITIAL = new Lifecycle(CheckpointState.RUNNING, 0);
+
+  public Lifecycle(CheckpointState state, long intentVersion, Optional<String> failureReason) {
+    this(state, intentVersion, failureReason, Optional.empty());
+  }
 
   public Lifecycle(CheckpointState state, long intentVersion) {
     this(state, intentVersion, Optional.empty());

@@ -2,6 +2,7 @@ package io.tidemark.archive.checkpoint;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -13,6 +14,8 @@ import java.util.Optional;
  * @param retention how much history truncation must keep; empty if the operator set none
  * @param parent present if a restore has continued a backup. Until the first claim, {@code startTs}
  *     is then only a lower bound.
+ * @param isRebuilt whether a repair has derived these settings from the data. The cluster and the
+ *     retention are then unknown, and {@code startTs} may be later than the task's.
  */
 public record TaskDescriptor(
     TaskName name,
@@ -21,7 +24,29 @@ public record TaskDescriptor(
     long startTs,
     Optional<Duration> retention,
     boolean encrypted,
-    Optional<ParentLink> parent) {
+    Optional<ParentLink> parent,
+    boolean isRebuilt) {
+  /** What the required field {@code cluster_id} holds after a rebuild. */
+  static final String REBUILT_CLUSTER_ID = "unknown";
+
+  public TaskDescriptor(
+      TaskName name,
+      IncarnationId incarnation,
+      String clusterId,
+      long startTs,
+      Optional<Duration> retention,
+      boolean encrypted,
+      Optional<ParentLink> parent) {
+    this(
+        name,
+        incarnation,
+        clusterId,
+        startTs,
+        retention,
+        encrypted,
+        parent,
+        /* isRebuilt= */ false);
+  }
 
   /** Describes an incarnation that takes its own base snapshot. */
   public TaskDescriptor(
@@ -34,13 +59,26 @@ public record TaskDescriptor(
     this(name, incarnation, clusterId, startTs, retention, encrypted, Optional.empty());
   }
 
+  public static TaskDescriptor createRebuilt(
+      BackupLayout layout, long startTs, boolean encrypted, Optional<ParentLink> parent) {
+    return new TaskDescriptor(
+        layout.task(),
+        layout.incarnation(),
+        REBUILT_CLUSTER_ID,
+        startTs,
+        Optional.empty(),
+        encrypted,
+        parent,
+        /* isRebuilt= */ true);
+  }
+
   TaskDescriptor withStartTs(long newStartTs) {
     return new TaskDescriptor(
-        name, incarnation, clusterId, newStartTs, retention, encrypted, parent);
+        name, incarnation, clusterId, newStartTs, retention, encrypted, parent, isRebuilt);
   }
 
   public TaskDescriptor withRetention(Optional<Duration> newRetention) {
     return new TaskDescriptor(
-        name, incarnation, clusterId, startTs, newRetention, encrypted, parent);
+        name, incarnation, clusterId, startTs, newRetention, encrypted, parent, isRebuilt);
   }
 }

@@ -30,7 +30,7 @@ class CheckpointCodecTest {
   void decodesWhatItEncodes() {
     Checkpoint failed =
         published.withLifecycle(new Lifecycle(FAILED, 3, Optional.of("disk \"ä\" is full\n")));
-    for (Checkpoint checkpoint : List.of(applyTransitions(), published, failed)) {
+    for (Checkpoint checkpoint : List.of(applyTransitions(), published, failed, closeAsLost())) {
       assertThat(
               CheckpointCodec.decodeCheckpoint(
                   "name", CheckpointCodec.encodeCheckpoint(checkpoint)))
@@ -89,6 +89,31 @@ class CheckpointCodecTest {
     assertThatThrownBy(() -> CheckpointCodec.decodeCheckpoint("name", content))
         .isExactlyInstanceOf(TidemarkException.class)
         .hasMessageContaining("format_version 3");
+  }
+
+  @Test
+  void storesThatTheClusterWasStatedToBeLost() {
+    assertThat(CheckpointCodec.encodeCheckpoint(closeAsLost()))
+        .asString(UTF_8)
+        .contains("\"format_version\":1", "\"state\":\"removed\"", "\"ended_by\":\"lost_cluster\"");
+  }
+
+  @Test
+  void placeholderClusterMeansARebuildOnlyInACheckpointOfRelease060() {
+    byte[] current = encodeModified(fields -> fields.put("cluster_id", "unknown"));
+    byte[] earlier =
+        encodeModified(fields -> fields.put("cluster_id", "unknown").remove("rebuilt"));
+
+    assertThat(CheckpointCodec.decodeCheckpoint("name", current).task().isRebuilt()).isFalse();
+    assertThat(CheckpointCodec.decodeCheckpoint("name", earlier).task().isRebuilt()).isTrue();
+    assertThat(
+            CheckpointCodec.decodeCheckpoint(
+                "name", encodeModified(fields -> fields.remove("rebuilt"))))
+        .isEqualTo(published);
+  }
+
+  private Checkpoint closeAsLost() {
+    return CheckpointTransitions.closeCheckpoint(published, published, EndCause.LOST_CLUSTER);
   }
 
   private byte[] encodeModified(Consumer<ObjectNode> modification) {

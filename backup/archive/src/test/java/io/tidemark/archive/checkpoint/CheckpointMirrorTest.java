@@ -9,7 +9,6 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.WriteSender;
-import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import io.tidemark.storage.WriteResult;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,9 +126,8 @@ class CheckpointMirrorTest {
   }
 
   @Test
-  void lossDoesNotUndoACloseOfRelease050() {
+  void lossOfTheFinalCopyTooDoesNotUndoAClose() {
     Checkpoint removed = closeWithoutFinalCopy();
-    new AuditLog(store, LAYOUT).recordLocalCommand("backup close", "removed");
     deleteCheckpoint();
 
     assertThat(openOwnerStore().applyTransition(createClaim(SUCCESSOR)))
@@ -138,39 +135,70 @@ class CheckpointMirrorTest {
     assertThat(readCheckpoint()).isEqualTo(removed);
   }
 
+  /** It may lack many publishes, or a close. A writer that is not the owner cannot vouch for it. */
   @Test
-  void otherAuditEntriesDoNotCloseALostCheckpoint() {
-    new AuditLog(store, LAYOUT).recordLocalCommand("backup repair", "removed");
-    deleteCheckpoint();
-
-    assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
-  }
-
-  @Test
-  void damagedAuditEntryBlocksTheRestoreUntilItIsDeleted() {
-    String name = "%s%015d-%s.json".formatted(LAYOUT.getAuditDirectory(), 1, new UUID(0, 0));
-    store.putImmutable(name, new byte[1]);
+  void ownerRestoresNothingFromAMirrorOfRelease060() {
+    writeMirrorOfRelease060();
+    new CheckpointStore(store, LAYOUT)
+        .updateCheckpoint(
+            current -> CheckpointTransitions.changeRetention(current, Optional.empty()));
     deleteCheckpoint();
 
     assertThatThrownBy(() -> openOwnerStore().applyTransition(createClaim(SUCCESSOR)))
         .isInstanceOf(DamagedBackupException.class)
-        .hasMessageContainingAll(name, "delete it");
-
-    store.deleteObjects(List.of(name));
-    assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
+        .hasMessageContaining("backup repair");
+    assertThat(store.containsObject(LAYOUT.getCheckpointName())).isFalse();
   }
 
-  /** Expected to fail: no object shows a close of release 0.5.0 whose audit entry was refused. */
   @Test
-  void knownIssueLossUndoesAnUnauditedCloseOfRelease050() {
-    var _ = closeWithoutFinalCopy();
+  void claimMakesAMirrorOfRelease060Synchronous() {
+    writeMirrorOfRelease060();
+    assertThat(new CheckpointMirror(store, LAYOUT).isMaintained()).isFalse();
+
+    assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
+
+    assertThat(new CheckpointMirror(store, LAYOUT).isMaintained()).isTrue();
+  }
+
+  @Test
+  void checkpointStaysWithinOneRevisionOfAFailingMirror() {
+    isMirrorFailing = true;
+
+    for (long checkpointTs = 200; checkpointTs < 205; checkpointTs++) {
+      assertThat(ownerStore.applyTransition(createPublish(OWNER, checkpointTs)))
+          .isInstanceOf(TransitionResult.Unknown.class);
+    }
+    assertThat(openOwnerStore().applyTransition(createClaim(SUCCESSOR)))
+        .isInstanceOf(TransitionResult.Unknown.class);
+
+    assertThat(readCheckpoint().findCheckpointTs()).hasValue(200);
+    assertThat(readCheckpoint().revision()).isEqualTo(readMirror().orElseThrow().revision() + 1);
+  }
+
+  @Test
+  void failingMirrorDoesNotDelayARemoval() {
+    isMirrorFailing = true;
+    var _ = ownerStore.applyTransition(createPublish(OWNER, 200));
+
+    assertApplied(
+        ownerStore.applyTransition(
+            new Transition.ChangeLifecycle(
+                LAYOUT.incarnation(), OWNER, new Lifecycle(CheckpointState.REMOVED, 1))));
+  }
+
+  @Test
+  void retiredMirrorIsNeitherUpdatedNorRestored() {
+    var retiringStore =
+        new CheckpointStore(store, LAYOUT, WriteSender.DIRECT, () -> MirrorPolicy.RETIRE);
+    assertApplied(retiringStore.applyTransition(createClaim(SUCCESSOR)));
+    new CheckpointStore(store, LAYOUT)
+        .updateCheckpoint(
+            current -> CheckpointTransitions.changeRetention(current, Optional.empty()));
+    assertApplied(retiringStore.applyTransition(createPublish(SUCCESSOR, 200)));
+
+    assertThat(store.getObject(LAYOUT.getMirrorCheckpointName()).orElseThrow().content()).isEmpty();
     deleteCheckpoint();
-
-    TransitionResult result = openOwnerStore().applyTransition(createClaim(SUCCESSOR));
-
-    assertThatThrownBy(() -> assertThat(result).isInstanceOf(TransitionResult.Rejected.class))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Applied");
+    assertThat(LostCheckpoint.findLoss(store, LAYOUT).orElseThrow().copy()).isEmpty();
   }
 
   @Test
@@ -182,7 +210,7 @@ class CheckpointMirrorTest {
     isMirrorFailing = false;
     assertApplied(ownerStore.applyTransition(createPublish(OWNER, 200)));
 
-    assertThat(new CheckpointMirror(store, LAYOUT).findCheckpoint()).hasValue(readCheckpoint());
+    assertThat(readMirror()).hasValue(readCheckpoint());
   }
 
   /** Expected to fail: readers see a version before its writer has stored it in the mirror. */
@@ -255,16 +283,28 @@ class CheckpointMirrorTest {
 
     assertApplied(ownerStore.applyTransition(createPublish(OWNER, 200)));
 
-    assertThat(new CheckpointMirror(store, LAYOUT).findCheckpoint()).hasValue(readCheckpoint());
+    assertThat(readMirror()).hasValue(readCheckpoint());
   }
 
   @Test
-  void createsNoMirrorThatAnEarlierReleaseWouldLeaveOutdated() {
+  void writerThatIsNotTheOwnerCreatesNoMirror() {
     store.deleteObjects(List.of(LAYOUT.getMirrorCheckpointName()));
 
     assertApplied(new CheckpointStore(store, LAYOUT).applyTransition(createClaim(SUCCESSOR)));
 
     assertThat(store.containsObject(LAYOUT.getMirrorCheckpointName())).isFalse();
+  }
+
+  private void writeMirrorOfRelease060() {
+    byte[] content = CheckpointCodec.encodeCheckpoint(readCheckpoint());
+    store.deleteObjects(List.of(LAYOUT.getMirrorCheckpointName()));
+    store.putImmutable(LAYOUT.getMirrorCheckpointName(), content);
+  }
+
+  private Optional<Checkpoint> readMirror() {
+    return new CheckpointMirror(store, LAYOUT)
+        .findContent()
+        .map(CheckpointMirror.Content::checkpoint);
   }
 
   private Checkpoint closeWithoutFinalCopy() {
@@ -273,7 +313,7 @@ class CheckpointMirrorTest {
   }
 
   private CheckpointStore openOwnerStore() {
-    return new CheckpointStore(store, LAYOUT, WriteSender.DIRECT, () -> true);
+    return new CheckpointStore(store, LAYOUT, WriteSender.DIRECT, () -> MirrorPolicy.MAINTAIN);
   }
 
   private Checkpoint readCheckpoint() {

@@ -99,7 +99,7 @@ class CheckpointStoreTest {
               results.add(write.get());
               return results.getLast();
             },
-            () -> false);
+            () -> MirrorPolicy.PRESERVE);
 
     assertApplied(hedgedStore.applyTransition(createPublish(OWNER, 200)));
     assertThat(results)

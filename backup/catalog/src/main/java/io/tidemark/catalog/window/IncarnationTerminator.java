@@ -7,6 +7,7 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.EndCause;
 import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
@@ -36,16 +37,23 @@ public record IncarnationTerminator(ObjectStore store, BackupLayout layout, Encr
     this(store, layout, Encryption.NONE);
   }
 
+  /** As {@link #closeIncarnation(Checkpoint, EndCause)}, for {@link EndCause#CLOSE}. */
+  @CanIgnoreReturnValue
+  public Checkpoint closeIncarnation(Checkpoint observed) {
+    return closeIncarnation(observed, EndCause.CLOSE);
+  }
+
   /**
    * Ends the incarnation as a removal does, and keeps its data.
    *
    * @throws InvalidInputException if its checkpoint has been written since {@code observed}
    */
   @CanIgnoreReturnValue
-  public Checkpoint closeIncarnation(Checkpoint observed) {
+  public Checkpoint closeIncarnation(Checkpoint observed, EndCause cause) {
     Checkpoint closed =
         new CheckpointStore(store, layout)
-            .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, observed));
+            .updateCheckpoint(
+                current -> CheckpointTransitions.closeCheckpoint(current, observed, cause));
     new FinalCheckpoint(store, layout).createCopy(closed);
     Pins.releasePin(store, closed.task(), encryption);
     return closed;

@@ -11,6 +11,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.MirrorPolicy;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.RejectionReason;
@@ -20,6 +21,7 @@ import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.statemachine.TaskEvent;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.LatencyHistograms;
+import io.tidemark.storage.ConditionalWriteProbe;
 import io.tidemark.storage.RequestHedger;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +60,10 @@ final class CheckpointWriter {
   private final BooleanSupplier leadershipCheck;
   private final Supplier<TaskStorage> storage;
   private final Supplier<CheckpointStore> store;
+
+  /** Unless this holds, a publish is one conditional write. It is probed once in each term. */
+  private final Supplier<Boolean> mayIgnoreConditions;
+
   private final Stopwatch untilFirstPublish = Stopwatch.createStarted();
 
   /** The most recently found segments, oldest first. Guarded by its own monitor. */
@@ -79,16 +85,22 @@ final class CheckpointWriter {
   /**
    * {@code leadershipCheck} is {@link Term#confirmLeadership}.
    *
-   * @param mayCreateMirror whether every coordinator maintains the checkpoint's mirror
+   * @param mayRetireMirror whether no coordinator would create the checkpoint's mirror again
    */
   CheckpointWriter(
       BooleanSupplier leadershipCheck,
       Supplier<TaskStorage> storage,
-      BooleanSupplier mayCreateMirror,
+      BooleanSupplier mayRetireMirror,
       Ticker ticker) {
     this.sinceLastWrite = Stopwatch.createUnstarted(ticker);
     this.leadershipCheck = leadershipCheck;
     this.storage = storage;
+    this.mayIgnoreConditions = Suppliers.memoize(this::probeStorage);
+    Supplier<MirrorPolicy> mirrorPolicy =
+        () ->
+            mayIgnoreConditions.get()
+                ? MirrorPolicy.MAINTAIN
+                : mayRetireMirror.getAsBoolean() ? MirrorPolicy.RETIRE : MirrorPolicy.PRESERVE;
     var hedger = new RequestHedger();
     this.store =
         Suppliers.memoize(
@@ -97,7 +109,15 @@ final class CheckpointWriter {
                     storage.get().store(),
                     storage.get().getLayout(),
                     write -> hedger.sendRequest(write, () -> WRITES.labelValues("hedged").inc()),
-                    mayCreateMirror));
+                    mirrorPolicy));
+  }
+
+  private boolean probeStorage() {
+    return checkHedger.sendRequest(
+        () ->
+            ConditionalWriteProbe.mayIgnoreConditions(
+                storage.get().store(), storage.get().getLayout().generateProbeName()),
+        () -> {});
   }
 
   /** Thread-safe. {@code relativeName} omits the incarnation's prefix. */
@@ -205,7 +225,7 @@ final class CheckpointWriter {
   private void checkCheckpointExists() {
     if (sinceLastWrite.isRunning()
         && sinceLastWrite.elapsed().compareTo(MAX_UNCHECKED_INTERVAL) > 0
-        && storage.get().store().mayReplaceMissingObjects()) {
+        && mayIgnoreConditions.get()) {
       String name = storage.get().getLayout().getCheckpointName();
       if (!checkHedger.sendRequest(() -> storage.get().store().containsObject(name), () -> {})) {
         checkFoundObjects(name + " is missing");
@@ -223,7 +243,7 @@ final class CheckpointWriter {
           case Transition.RecordOffsets _ -> lastPublication;
           case Transition.Claim _, Transition.ChangeLifecycle _ -> Optional.empty();
         };
-    if (publication.isPresent() && storage.get().store().mayReplaceMissingObjects()) {
+    if (publication.isPresent() && mayIgnoreConditions.get()) {
       snapshotCheck.checkSnapshotExists(storage.get(), publication.get().snapshot());
     }
   }

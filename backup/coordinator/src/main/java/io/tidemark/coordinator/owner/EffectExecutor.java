@@ -91,7 +91,7 @@ final class EffectExecutor implements AutoCloseable {
         new CheckpointWriter(
             term::confirmLeadership,
             storage,
-            () -> context.getRegistry().getActiveVersion().isAtLeast(ProtocolVersion.V3),
+            () -> context.getRegistry().getActiveVersion().isAtLeast(ProtocolVersion.V4),
             Ticker.systemTicker());
   }
 

@@ -8,7 +8,6 @@ import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.ProbeDutiesRequest;
-import io.tidemark.archive.LivenessProbe;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.metadata.election.Term;
@@ -22,7 +21,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -54,7 +52,6 @@ final class OwnerTerm implements AutoCloseable {
   private final PeriodicTask heapCounter;
   private final PeriodicTask retentionTask;
   private final PeriodicTask progressChecker;
-  private final PeriodicTask livenessTask;
   private final Runnable changeListener;
   private volatile Set<Member> listedNodes = Set.of();
 
@@ -76,15 +73,6 @@ final class OwnerTerm implements AutoCloseable {
             Comparators.min(historyWindow, MAX_RETENTION_INTERVAL),
             () -> raiseRetention(historyWindow));
     progressChecker = PeriodicTask.start("check-progress", WATCHDOG_INTERVAL, this::checkProgress);
-    var responder =
-        new LivenessResponder(
-            context,
-            incarnation ->
-                findDriver(incarnation)
-                    .map(TaskDriver::findPublishedTs)
-                    .orElse(OptionalLong.empty()));
-    livenessTask =
-        PeriodicTask.start("answer-probes", LivenessProbe.POLL_INTERVAL, responder::answerProbes);
     changeListener = taskReconciler::requestRun;
     context.getRegistry().addListener(changeListener);
     context.metadata().getMembership().addListener(changeListener);
@@ -98,7 +86,6 @@ final class OwnerTerm implements AutoCloseable {
   public void close() {
     context.getRegistry().removeListener(changeListener);
     context.metadata().getMembership().removeListener(changeListener);
-    livenessTask.close();
     progressChecker.close();
     retentionTask.close();
     heapCounter.close();

@@ -30,6 +30,7 @@ public record StatusDocument(
     List<NodeDocument> slowestNodes,
     List<UploadFailureDocument> uploadFailures,
     String storageUrl,
+    @Nullable String storageWarning,
     List<RangeDocument> ranges,
     Duration flushInterval,
     boolean encrypted) {
@@ -109,6 +110,7 @@ public record StatusDocument(
             .map(failure -> new UploadFailureDocument(failure.getNode(), failure.getDetail()))
             .toList(),
         status.getStorageUrl(),
+        status.hasStorageWarning() ? status.getStorageWarning() : null,
         status.getRangesList().stream().map(RangeDocument::of).toList(),
         Duration.ofMillis(status.getFlushIntervalMillis()),
         status.getEncrypted());

@@ -161,7 +161,8 @@ public final class StatusReader {
         Future<Checkpoint> checkpoint,
         Future<TaskProgress> progress,
         Future<Optional<String>> damage,
-        Future<Optional<Long>> verifiedTs) {}
+        Future<Optional<Long>> verifiedTs,
+        Future<Optional<String>> storageWarning) {}
     Instant now = Instant.now();
     Deadline deadline = Deadlines.createDeadline(timeout);
     List<PendingReads> reads =
@@ -176,7 +177,8 @@ public final class StatusReader {
                             .<Future<TaskProgress>>map(CompletableFuture::failedFuture)
                             .orElseGet(() -> startRead(() -> ownerClient.getTaskProgress(task))),
                         startRead(() -> maintenance.readDamage(task)),
-                        startRead(() -> maintenance.readVerifiedTs(task))))
+                        startRead(() -> maintenance.readVerifiedTs(task)),
+                        startRead(() -> maintenance.readStorageWarning(task))))
             .toList();
     List<TaskSample> samples = new ArrayList<>();
     for (PendingReads read : reads) {
@@ -197,6 +199,10 @@ public final class StatusReader {
           .findValue()
           .flatMap(Function.identity())
           .ifPresent(status::setVerifiedTs);
+      ReadResult.awaitResult(read.storageWarning(), deadline, "backup storage")
+          .findValue()
+          .flatMap(Function.identity())
+          .ifPresent(status::setStorageWarning);
       samples.add(new TaskSample(read.task(), status.build(), checkpoint.findFailure()));
     }
     return new StatusSample(now, metadataFailure, samples);

@@ -52,6 +52,11 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
         "1 while a compactor reports damage in the backup",
         labels,
         task.hasDamage() ? 1 : 0);
+    gauges.addPoint(
+        "tidemark_task_storage_unprotected",
+        "1 while the task's storage can lose an overwritten object",
+        labels,
+        task.hasStorageWarning() ? 1 : 0);
     if (task.hasCheckpointTs()) {
       gauges.addPoint(
           "tidemark_task_checkpoint_timestamp_seconds",

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,12 +44,12 @@ class CheckpointWriterTest {
   private boolean isWithinTerm;
 
   @Parameter(1)
-  private boolean mayReplaceMissingObjects;
+  private boolean ignoresConditions;
 
   private TaskStorage storage;
   private CheckpointWriter writer;
   private long nowNanos;
-  private boolean mayCreateMirror;
+  private final List<String> requests = new CopyOnWriteArrayList<>();
 
   @BeforeEach
   void revertCheckpoint(@TempDir Path directory) {
@@ -57,16 +58,18 @@ class CheckpointWriterTest {
     ObjectStore store =
         Reflection.newProxy(
             ObjectStore.class,
-            (_, method, arguments) ->
-                switch (method.getName()) {
-                  case "mayReplaceMissingObjects" -> mayReplaceMissingObjects;
-                  case String name
-                      when name.equals("replaceObject")
-                          && mayReplaceMissingObjects
-                          && !files.containsObject((String) arguments[0]) ->
-                      files.createObject((String) arguments[0], (byte[]) arguments[1]);
-                  default -> method.invoke(files, arguments);
-                });
+            (_, method, arguments) -> {
+              // Only a probe tells the two kinds of S3 storage apart.
+              if (method.getName().equals("mayReplaceMissingObjects")) {
+                return true;
+              }
+              requests.add(method.getName());
+              return method.getName().equals("replaceObject")
+                      && ignoresConditions
+                      && !files.containsObject((String) arguments[0])
+                  ? files.createObject((String) arguments[0], (byte[]) arguments[1])
+                  : method.invoke(files, arguments);
+            });
     storage = new TaskStorage(SPEC, store);
     String name = storage.getLayout().getCheckpointName();
     storage
@@ -78,7 +81,7 @@ class CheckpointWriterTest {
         new CheckpointWriter(
             () -> true,
             () -> storage,
-            () -> mayCreateMirror,
+            () -> true,
             new Ticker() {
               @Override
               public long read() {
@@ -97,7 +100,7 @@ class CheckpointWriterTest {
     writer.recordFoundObject(SEGMENT_NAME);
     store.putImmutable(storage.getLayout().getManifestName(START_TS), new byte[1]);
     publishCheckpoint(START_TS + 1);
-    storage.store().deleteObjects(List.of(name));
+    storage.store().deleteObjects(List.of(name, storage.getLayout().getMirrorCheckpointName()));
     storage.store().putImmutable(name, oldContent);
   }
 
@@ -142,21 +145,37 @@ class CheckpointWriterTest {
     assertThat(storage.store().listObjects("")).isEmpty();
   }
 
-  /** The close is that of release 0.5.0, which stores no final copy. */
+  @Test
+  void publishIsOneRequestUnlessStorageIgnoresConditions() {
+    publishCheckpoint(START_TS + 2);
+    publishCheckpoint(START_TS + 2);
+    requests.clear();
+
+    publishCheckpoint(START_TS + 3);
+
+    // A slow request can be sent twice.
+    assertThat(requests.stream().distinct())
+        .isEqualTo(
+            ignoresConditions
+                ? List.of("containsObject", "replaceObject")
+                : List.of("replaceObject"));
+    assertThat(storage.store().containsObject(storage.getLayout().getMirrorCheckpointName()))
+        .isEqualTo(ignoresConditions);
+  }
+
+  /** The close has been killed before it stored the final copy. */
   @Test
   void publishesNothingAfterAClosedCheckpointIsLost() {
-    mayCreateMirror = true;
     publishCheckpoint(START_TS + 2);
     publishCheckpoint(START_TS + 2);
     Checkpoint removed =
         storage
             .openCheckpointStore()
             .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, current));
-    storage.openAuditLog().recordLocalCommand("backup close", "removed");
     storage.store().deleteObjects(List.of(storage.getLayout().getCheckpointName()));
     nowNanos += Duration.ofSeconds(2).toNanos();
 
-    if (mayReplaceMissingObjects) {
+    if (ignoresConditions) {
       publishCheckpoint(START_TS + 3);
       assertThat(storage.readCheckpoint()).isEqualTo(removed);
     } else {
@@ -166,13 +185,12 @@ class CheckpointWriterTest {
 
   @Test
   void publishesAfterARunningCheckpointIsLost() {
-    mayCreateMirror = true;
     publishCheckpoint(START_TS + 2);
     publishCheckpoint(START_TS + 2);
     storage.store().deleteObjects(List.of(storage.getLayout().getCheckpointName()));
     nowNanos += Duration.ofSeconds(2).toNanos();
 
-    if (mayReplaceMissingObjects) {
+    if (ignoresConditions) {
       publishCheckpoint(START_TS + 3);
       assertThat(storage.readCheckpoint().findCheckpointTs()).hasValue(START_TS + 3);
     } else {

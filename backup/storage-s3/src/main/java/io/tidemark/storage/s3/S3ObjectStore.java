@@ -177,6 +177,14 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean mayLoseReplacedObject(String name) {
+    var protection = new OverwriteProtection(client, bucket);
+    return !S3Failures.retryRequest(
+        BRIEF_RETRIES,
+        () -> sendRequest("inspect", name, () -> protection.isProtected(prefix + name)));
+  }
+
+  @Override
   public WriteResult createObject(String name, byte[] content) {
     return upload(
         name,

@@ -69,6 +69,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           .atMost(Duration.ofMinutes(2))
           .ignoreExceptions()
           .untilAsserted(() -> client.createBucket(request -> request.bucket("backups")));
+      setSingleServerTag(client, "backups", "true");
     }
   }
 
@@ -151,6 +152,45 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         assertThat(new CheckpointStore(view, layout).readCheckpoint()).isEqualTo(initial);
       }
     }
+  }
+
+  @Test
+  void probeRefusesAnUnversionedMinioUnlessItIsStatedToHaveOneServer() {
+    Assumptions.assumeTrue(server != null, "an external server may enforce the condition");
+    String bucket = "unprotected-" + UUID.randomUUID();
+    try (S3Client client = S3Clients.createClient(settings);
+        ObjectStore store = ObjectStores.open("s3://" + bucket, settings)) {
+      client.createBucket(request -> request.bucket(bucket));
+      assertRefused(store);
+      assertThat(store.listObjects("")).isEmpty();
+
+      setSingleServerTag(client, bucket, "true");
+      assertThat(ConditionalWriteProbe.checkStorage(store, "task/")).isPresent();
+      setSingleServerTag(client, bucket, "false");
+      assertRefused(store);
+
+      setVersioning(client, bucket, BucketVersioningStatus.ENABLED);
+      assertThat(ConditionalWriteProbe.checkStorage(store, "task/")).isPresent();
+      setVersioning(client, bucket, BucketVersioningStatus.SUSPENDED);
+      assertRefused(store);
+    }
+  }
+
+  private static void assertRefused(ObjectStore store) {
+    assertThatThrownBy(() -> ConditionalWriteProbe.checkStorage(store, "task/"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("versioning", "tidemark-single-server=true");
+  }
+
+  private static void setSingleServerTag(S3Client client, String bucket, String value) {
+    client.putBucketTagging(
+        request ->
+            request
+                .bucket(bucket)
+                .tagging(
+                    tags ->
+                        tags.tagSet(
+                            tag -> tag.key(ConditionalWriteProbe.SINGLE_SERVER_TAG).value(value))));
   }
 
   private static void setVersioning(S3Client client, String bucket, BucketVersioningStatus status) {

@@ -4,40 +4,43 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.LivenessProbe;
-import io.tidemark.archive.UploadWatch;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.EndCause;
 import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.cli.command.BaseCommand;
-import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.coordinator.client.ClusterLiveness;
-import io.tidemark.runtime.concurrent.Futures;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
-import io.tidemark.runtime.text.Durations;
-import io.tidemark.runtime.text.InputChecks;
 import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StorageUrl;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** {@code backup close}. */
 @Command(
     name = "close",
     description =
         "End the incarnation of a lost cluster, as 'task remove' would. Its data stays restorable. Without --yes, only print what would happen.",
-    footer =
-        "  tidemark backup close --storage s3://backups/prod --task payments --incarnation ID --yes")
+    footer = {
+      "  tidemark backup close --storage s3://backups/prod --task payments --cluster old.toml",
+      "  tidemark backup close --storage s3://backups/prod --task payments --lost-cluster ID --yes"
+    })
 final class BackupCloseCommand extends BaseCommand {
   private record Result(
       String incarnation,
@@ -45,40 +48,48 @@ final class BackupCloseCommand extends BaseCommand {
       CheckpointState state,
       @JsonTimestamp @Nullable Long checkpointTs) {}
 
-  /** What {@link #askCluster} may take beyond its two waits. */
-  private static final Duration MAX_CLUSTER_DELAY = Duration.ofMinutes(1);
+  /** A running task publishes more often, unless it has a longer flush interval or stalls. */
+  private static final Duration RECENT_CHECKPOINT_AGE = Duration.ofSeconds(10);
 
+  @Spec private CommandSpec commandSpec;
   @Mixin private BackupOptions backupOptions;
-  @Mixin private ClusterOption clusterOption;
 
   @Option(
-      names = "--wait",
-      paramLabel = "DURATION",
-      defaultValue = "10s",
+      names = "--cluster",
+      paramLabel = "FILE",
       description =
-          "Refuse if, within this time, the checkpoint changes, a node uploads, the configured cluster answers or, with --yes, a coordinator answers through storage, which takes up to 6s. Default: ${DEFAULT-VALUE}.")
-  private Duration waitTime;
+          "The configuration of the incarnation's cluster, which is asked whether it still runs the task. It is never taken from the environment.")
+  private @Nullable Path configFile;
+
+  @Option(
+      names = "--lost-cluster",
+      paramLabel = "ID",
+      description =
+          "State that the cluster with this ID is lost. Required unless --cluster answers. If the cluster still runs, its later writes are not backed up.")
+  private @Nullable String lostClusterId;
 
   @Option(names = "--yes", description = "Close the incarnation. It can never publish again.")
   private boolean isConfirmed;
 
   @Override
-  protected void execute() throws InterruptedException {
-    InputChecks.checkPositive("--wait", waitTime);
+  protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
       BackupLayout layout = backupOptions.createSelector(store).selectOnly();
       var catalog = new BackupCatalog(store);
       Checkpoint observed = catalog.readCheckpoint(layout);
+      checkStatement(observed.task());
       if (observed.getState() != CheckpointState.REMOVED) {
-        Optional<String> refusal = watchCluster(store, layout, observed);
-        var _ = CheckpointTransitions.closeCheckpoint(catalog.readCheckpoint(layout), observed);
-        if (refusal.isPresent()) {
-          throw new InvalidInputException(refusal.get());
+        if (configFile != null) {
+          askCluster(ClusterConfig.load(configFile), store, layout, observed);
         }
+        checkNotAdvancing(catalog, layout, observed);
       }
       Checkpoint result = observed;
       if (isConfirmed) {
-        result = new IncarnationTerminator(store, layout).closeIncarnation(observed);
+        EndCause cause = lostClusterId == null ? EndCause.CLOSE : EndCause.LOST_CLUSTER;
+        result =
+            new IncarnationTerminator(store, layout, backupOptions.loadEncryption())
+                .closeIncarnation(observed, cause);
         new AuditLog(store, layout).recordClose();
       }
       Long checkpointTs = result.publication().map(Publication::checkpointTs).orElse(null);
@@ -94,52 +105,66 @@ final class BackupCloseCommand extends BaseCommand {
     }
   }
 
-  /** Returns the reason to refuse, if the incarnation's cluster shows any sign of running it. */
-  private Optional<String> watchCluster(ObjectStore store, BackupLayout layout, Checkpoint observed)
-      throws InterruptedException {
-    Optional<ClusterConfig> config = clusterOption.findConfig();
-    printProgress("Watching the checkpoint for " + Durations.formatDuration(waitTime));
-    Future<Boolean> isRunningTask =
-        CompletableFuture.supplyAsync(
-            () -> config.filter(found -> askCluster(found, observed)).isPresent(),
-            Thread::startVirtualThread);
-    UploadWatch uploads = UploadWatch.start(store, layout);
-    String prefix =
-        "cluster '%s' still has incarnation %s as a live task, which is %s"
-            .formatted(observed.task().clusterId(), layout.incarnation(), observed.getState());
-    if (!isConfirmed) {
-      Thread.sleep(waitTime);
-    } else if (new LivenessProbe(store, layout).awaitAnswer(waitTime)) {
-      return Optional.of(
-          prefix
-              + "; use 'tidemark task remove' on that cluster, or stop its coordinators or revoke their access to the storage");
+  private void checkStatement(TaskDescriptor task) {
+    if (configFile == null && lostClusterId == null) {
+      throw new ParameterException(
+          commandSpec.commandLine(),
+          "incarnation %s belongs to cluster '%s'; pass --cluster FILE to ask that cluster, or --lost-cluster %s if it is lost"
+              .formatted(task.incarnation(), task.clusterId(), task.clusterId()));
     }
-    Optional<String> upload = uploads.findNewObject();
-    if (upload.isPresent()) {
-      return Optional.of(
-          "%s: %s has just been uploaded; use 'tidemark task remove' on that cluster, or stop its nodes or revoke their access to the storage"
-              .formatted(prefix, upload.get()));
+    if (lostClusterId != null && !task.isRebuilt() && !lostClusterId.equals(task.clusterId())) {
+      throw new InvalidInputException(
+          "--lost-cluster names cluster '%s', but incarnation %s belongs to cluster '%s'"
+              .formatted(lostClusterId, task.incarnation(), task.clusterId()));
     }
-    return Futures.awaitResult(
-            isRunningTask, MAX_CLUSTER_DELAY.plus(waitTime.multipliedBy(2)), "the cluster")
-        ? Optional.of(
-            prefix
-                + ": its metadata servers and nodes answer; use 'tidemark task remove' on that cluster, or stop its nodes")
-        : Optional.empty();
   }
 
-  private boolean askCluster(ClusterConfig config, Checkpoint observed) {
+  /** Throws if the cluster runs the incarnation, or may do so and is not stated to be lost. */
+  private void askCluster(
+      ClusterConfig config, ObjectStore store, BackupLayout layout, Checkpoint observed) {
+    Optional<String> liveUrl;
     try {
-      return new ClusterLiveness(config)
-          .isRunningTask(observed.task(), backupOptions.getStorageUrl(), waitTime);
+      liveUrl = new ClusterLiveness(config).findStorageUrl(observed.task());
     } catch (UnavailableException e) {
-      printProgress(
-          "Cluster '%s' does not answer: %s".formatted(config.clusterId(), e.getMessage()));
-      return false;
-    } catch (InvalidInputException e) {
-      // A new cluster may have taken the addresses of the lost one.
-      printProgress("Cannot ask cluster '%s': %s".formatted(config.clusterId(), e.getMessage()));
-      return false;
+      requireLostCluster(config, "does not answer: " + e.getMessage());
+      return;
+    }
+    // No cluster writes to a second copy.
+    if (liveUrl.isEmpty() || store.containsObject(layout.getCopyMarkerName())) {
+      return;
+    }
+    if (StorageUrl.parse(liveUrl.get()).equals(StorageUrl.parse(backupOptions.getStorageUrl()))) {
+      throw new InvalidInputException(
+          "cluster '%s' still has incarnation %s as a live task, which is %s; use 'tidemark task remove' on that cluster"
+              .formatted(config.clusterId(), layout.incarnation(), observed.getState()));
+    }
+    requireLostCluster(
+        config,
+        "runs the task with --storage %s, which may be this storage".formatted(liveUrl.get()));
+  }
+
+  private void requireLostCluster(ClusterConfig config, String problem) {
+    if (lostClusterId == null) {
+      throw new InvalidInputException(
+          "cluster '%s' %s. If it is lost, add --lost-cluster %s"
+              .formatted(config.clusterId(), problem, config.clusterId()));
+    }
+    printProgress("Cluster '%s' %s".formatted(config.clusterId(), problem));
+  }
+
+  /**
+   * A checkpoint that advances disproves the operator's statement; one that does not proves
+   * nothing. This waits only while the checkpoint is recent.
+   */
+  private static void checkNotAdvancing(
+      BackupCatalog catalog, BackupLayout layout, Checkpoint observed) {
+    Duration age = Duration.between(Timestamps.toInstant(observed.getBaselineTs()), Instant.now());
+    if (observed.getState() == CheckpointState.RUNNING
+        && age.abs().compareTo(RECENT_CHECKPOINT_AGE) < 0) {
+      Checkpoint latest =
+          RetryPolicy.forPolling(RECENT_CHECKPOINT_AGE.minus(age), Duration.ofMillis(250))
+              .pollUntil(() -> catalog.readCheckpoint(layout), read -> !read.equals(observed));
+      var _ = CheckpointTransitions.closeCheckpoint(latest, observed);
     }
   }
 }

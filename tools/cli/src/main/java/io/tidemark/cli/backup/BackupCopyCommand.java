@@ -15,6 +15,7 @@ import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.text.InputChecks;
 import io.tidemark.runtime.text.JsonTimestamp;
+import io.tidemark.storage.ConditionalWriteProbe;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import io.tidemark.storage.StorageAccessException;
@@ -161,14 +162,26 @@ final class BackupCopyCommand extends BaseCommand {
       BackupLayout layout, Encryption encryption, boolean expectsCopy) {
     try (ObjectStore store = backupOptions.openStore();
         ObjectStore destination = openDestination()) {
-      if (expectsCopy && !destination.containsObject(layout.getCopyMarkerName())) {
-        // A new copy in an empty mount point would be on the wrong disk.
-        throw new UnavailableException(
-            "destination %s no longer has %s; check its mount, or restart the command to copy anew"
-                .formatted(destinationUrl, layout.getCopyMarkerName()));
+      if (!destination.containsObject(layout.getCopyMarkerName())) {
+        if (expectsCopy) {
+          // A new copy in an empty mount point would be on the wrong disk.
+          throw new UnavailableException(
+              "destination %s no longer has %s; check its mount, or restart the command to copy anew"
+                  .formatted(destinationUrl, layout.getCopyMarkerName()));
+        }
+        checkDestination(destination, layout);
       }
       BackupCopier copier = maintenanceOptions.createCopier(destination, retention);
       return RETRY_POLICY.callWithRetries(() -> copier.copyBackup(store, layout, encryption));
+    }
+  }
+
+  private void checkDestination(ObjectStore destination, BackupLayout layout) {
+    try {
+      ConditionalWriteProbe.checkStorage(destination, layout.getRootDirectory());
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException(
+          "cannot use destination %s: %s".formatted(destinationUrl, e.getMessage()), e);
     }
   }
 

@@ -1,28 +1,36 @@
 package io.tidemark.cli.backup;
 
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.CheckpointMirror;
-import io.tidemark.archive.checkpoint.FinalCheckpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.LostCheckpoint;
 import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupLocation;
 import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.compactor.BackupMaintainer;
 import io.tidemark.compactor.CheckpointRepairer;
 import io.tidemark.compactor.LogRebuilder;
 import io.tidemark.compactor.WindowRepairer;
+import io.tidemark.coordinator.client.ClusterLiveness;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -35,7 +43,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "repair",
     description =
-        "Rebuild a missing, damaged or outdated window object, a missing checkpoint.json, or a damaged compacted log that still has its segments, from the other objects in storage. Without --yes, only print what would happen.",
+        "Rebuild a missing, damaged or outdated window object or checkpoint.json, or a damaged compacted log that still has its segments, from the other objects in storage. Without --yes, only print what would happen.",
     footer = {
       "  tidemark backup repair --storage s3://backups/prod --task payments",
       "  tidemark backup repair --storage s3://backups/prod --task payments --yes"
@@ -52,14 +60,20 @@ final class BackupRepairCommand extends BaseCommand {
       int compactedLogCount,
       List<String> problems) {}
 
-  /** Restoring the checkpoint from its copy reads no window. */
-  private record CopyResult(
+  /** The fields of the window are null if the repair has not read it. */
+  private record CheckpointResult(
       String incarnation,
       boolean dryRun,
       String defect,
-      @JsonTimestamp @Nullable Long checkpointTs) {}
+      CheckpointState state,
+      @JsonTimestamp @Nullable Long earliestTs,
+      @JsonTimestamp @Nullable Long checkpointTs,
+      @Nullable Integer snapshotCount,
+      @Nullable Integer compactedLogCount,
+      List<String> problems) {}
 
   @Mixin private BackupOptions backupOptions;
+  @Mixin private ClusterOption clusterOption;
   @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
   @Option(names = "--yes", description = "Write the rebuilt objects.")
@@ -77,13 +91,9 @@ final class BackupRepairCommand extends BaseCommand {
       BackupLocation location = backupOptions.selectLocation(store, OptionalLong.empty());
       BackupLayout layout = location.layout();
       Encryption encryption = Encryption.load(location.keysetFile());
-      Optional<Checkpoint> lost = new FinalCheckpoint(store, layout).findVersionForRepair();
-      if (lost.isPresent()) {
-        restoreCheckpoint(store, layout, lost.get());
-        return;
-      }
       var checkpointRepairer = new CheckpointRepairer(store, location);
-      Optional<CheckpointRepairer.Plan> rebuilt = checkpointRepairer.planRepair();
+      Optional<CheckpointRepairer.Plan> rebuilt =
+          checkpointRepairer.planRepair(this::isRunByCluster);
       if (rebuilt.isPresent()) {
         repairCheckpoint(checkpointRepairer, rebuilt.get());
         return;
@@ -130,53 +140,72 @@ final class BackupRepairCommand extends BaseCommand {
                     : "Dry run; add --yes to rebuild them from their segments."));
   }
 
-  /** A rebuilt checkpoint could be lower than the copy, and would end the task. */
-  private void restoreCheckpoint(ObjectStore store, BackupLayout layout, Checkpoint lost) {
-    if (isConfirmed) {
-      new CheckpointMirror(store, layout).restoreObject(lost);
-      new AuditLog(store, layout)
-          .recordLocalCommand("backup repair", "restored the missing checkpoint from its copy");
+  /** The variable {@code TIDEMARK_CLUSTER} may name a lost cluster, or another one. */
+  private boolean isRunByCluster(TaskDescriptor task) {
+    try {
+      return clusterOption
+          .findConfig()
+          .flatMap(config -> new ClusterLiveness(config).findStorageUrl(task))
+          .isPresent();
+    } catch (UnavailableException | InvalidInputException e) {
+      String message =
+          "cannot ask cluster '%s' whether it runs the task: %s"
+              .formatted(task.clusterId(), e.getMessage());
+      if (clusterOption.isExplicit()) {
+        throw new TidemarkException(message + "; if it is lost, omit --cluster", e);
+      }
+      printProgress("Warning: " + message);
+      return false;
     }
-    printResult(
-        new CopyResult(
-            layout.incarnation().value(),
-            !isConfirmed,
-            "missing checkpoint",
-            lost.publication().map(Publication::checkpointTs).orElse(null)),
-        """
-        The checkpoint of incarnation %s %s missing. Its copy is intact, and has the state %s.
-        %s"""
-            .formatted(
-                layout.incarnation(),
-                isConfirmed ? "was" : "is",
-                lost.getState(),
-                isConfirmed
-                    ? "It is restored. Run this command again to check the window, then 'tidemark backup verify'."
-                    : "Dry run; add --yes to restore it."));
   }
 
   private void repairCheckpoint(CheckpointRepairer repairer, CheckpointRepairer.Plan plan) {
-    Backup backup = plan.backup();
+    LostCheckpoint lost = plan.lost();
+    Checkpoint checkpoint = plan.checkpoint();
+    String defect = lost.defect().name().toLowerCase(Locale.ROOT);
     CheckpointRepairer.Plan accepted = discardsUnreadable ? plan.discardOmissions() : plan;
     if (isConfirmed) {
       repairer.applyRepair(accepted);
-      new AuditLog(backup.store(), backup.layout())
-          .recordLocalCommand("backup repair", "rebuilt the missing checkpoint");
+      new AuditLog(lost.store(), lost.layout())
+          .recordLocalCommand("backup repair", "rebuilt the %s checkpoint".formatted(defect));
     }
+    Optional<Long> checkpointTs = checkpoint.publication().map(Publication::checkpointTs);
     printResult(
-        createResult(backup, "missing checkpoint", plan.omissions()),
-        """
-        The checkpoint of incarnation %s %s missing. The other objects prove the times up to %s.
-        The rebuilt checkpoint marks the incarnation as removed, so a task that still runs fails; start a new one.
-        %s"""
+        new CheckpointResult(
+            checkpoint.getIncarnation().value(),
+            !isConfirmed,
+            defect + " checkpoint",
+            checkpoint.getState(),
+            plan.window().map(Window::getEarliestTs).orElse(null),
+            checkpointTs.orElse(null),
+            plan.window().map(Window::getSnapshotsCount).orElse(null),
+            plan.window().map(Window::getCompactedLogsCount).orElse(null),
+            plan.omissions()),
+        "The checkpoint of incarnation %s %s %s. The other objects prove %s.\n%s\n%s"
             .formatted(
-                backup.layout().incarnation(),
+                checkpoint.getIncarnation(),
                 isConfirmed ? "was" : "is",
-                Timestamps.format(backup.getCheckpointTs()),
+                defect,
+                checkpointTs
+                    .map(ts -> "the times up to " + Timestamps.format(ts))
+                    .orElse("no time"),
+                describeState(plan),
                 isConfirmed
                     ? "It is stored. Run this command again to check the window, then 'tidemark backup verify'."
                     : "Dry run; add --yes to store it."));
     accepted.checkOmissions();
+  }
+
+  private static String describeState(CheckpointRepairer.Plan plan) {
+    CheckpointState state = plan.checkpoint().getState();
+    Optional<Checkpoint> copy = plan.lost().copy();
+    if (copy.filter(known -> known.getState() == state).isPresent()) {
+      return "The incarnation stays %s.".formatted(state);
+    }
+    return "The rebuilt checkpoint marks the incarnation as removed, so a task that still runs fails; start a new one."
+        + (copy.isPresent() && !plan.lost().hasDamagedFinalCopy()
+            ? "\nA repair keeps the task only if its cluster, named by --cluster, confirms that it still runs."
+            : "");
   }
 
   private void repairWindow(WindowRepairer.Plan plan) {

@@ -24,10 +24,14 @@ public final class ClusterOption {
 
   /** For a command that needs no cluster. The variable may name a file that was lost with one. */
   public Optional<ClusterConfig> findConfig() {
-    boolean isExplicit = commandSpec.commandLine().getParseResult().hasMatchedOption("--cluster");
     return Optional.ofNullable(configFile)
-        .filter(file -> isExplicit || Files.isRegularFile(file))
+        .filter(file -> isExplicit() || Files.isRegularFile(file))
         .map(ClusterConfig::load);
+  }
+
+  /** Returns whether the command line has the option. */
+  public boolean isExplicit() {
+    return commandSpec.commandLine().getParseResult().hasMatchedOption("--cluster");
   }
 
   public ClusterConfig loadConfig() {

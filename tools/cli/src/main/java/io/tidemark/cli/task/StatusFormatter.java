@@ -76,6 +76,9 @@ final class StatusFormatter {
     if (task.hasDamage()) {
       fields.addRow("Damage:", escapeText(task.getDamage()));
     }
+    if (task.hasStorageWarning()) {
+      fields.addRow("Warning:", escapeText(task.getStorageWarning()));
+    }
     fields.addRow("Start:", Timestamps.format(task.getStartTs()));
     fields.addRow(
         "Owner:",

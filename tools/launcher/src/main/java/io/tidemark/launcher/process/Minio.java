@@ -7,17 +7,22 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.text.Addresses;
+import io.tidemark.storage.ConditionalWriteProbe;
 import io.tidemark.storage.S3Settings;
 import io.tidemark.storage.s3.S3Clients;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.Tag;
 
 /** The object store of a launched cluster. */
 public final class Minio {
@@ -40,7 +45,10 @@ public final class Minio {
     }
   }
 
-  /** Creates the bucket if it is absent, or throws {@link UnavailableException}. */
+  /**
+   * Creates the bucket if it is absent, and makes it fit for a task, or throws {@link
+   * UnavailableException}.
+   */
   public static void createBucket(ClusterPlan plan) {
     try (S3Client client = S3Clients.createClient(S3Settings.fromEnvironment(plan.environment()))) {
       try {
@@ -50,11 +58,29 @@ public final class Minio {
       }
       if (plan.listProcesses(ProcessRole.OBJECT_STORE).stream().anyMatch(Minio::isDistributed)) {
         MinioVersioning.enableVersioning(client, BUCKET);
+      } else {
+        setSingleServerTag(client);
       }
     } catch (SdkException e) {
       throw new UnavailableException(
           "cannot create bucket %s: %s".formatted(BUCKET, e.getMessage()), e);
     }
+  }
+
+  /** Keeps the operator's other tags. */
+  private static void setSingleServerTag(S3Client client) {
+    List<Tag> tags = new ArrayList<>();
+    try {
+      tags.addAll(client.getBucketTagging(request -> request.bucket(BUCKET)).tagSet());
+    } catch (S3Exception e) {
+      if (e.statusCode() != HttpStatusCode.NOT_FOUND) {
+        throw e;
+      }
+    }
+    tags.removeIf(tag -> tag.key().equals(ConditionalWriteProbe.SINGLE_SERVER_TAG));
+    tags.add(Tag.builder().key(ConditionalWriteProbe.SINGLE_SERVER_TAG).value("true").build());
+    client.putBucketTagging(
+        request -> request.bucket(BUCKET).tagging(tagging -> tagging.tagSet(tags)));
   }
 
   private static boolean isDistributed(ProcessSpec process) {
