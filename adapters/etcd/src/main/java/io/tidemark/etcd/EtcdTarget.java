@@ -16,6 +16,7 @@ import io.tidemark.etcd.proto.DeleteRangeRequest;
 import io.tidemark.etcd.proto.KeyValue;
 import io.tidemark.etcd.proto.PutRequest;
 import io.tidemark.etcd.proto.RangeRequest;
+import io.tidemark.etcd.proto.RangeResponse;
 import io.tidemark.etcd.proto.RequestOp;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.util.List;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes rows in transactions that commit only while this restore's progress key exists. */
 class EtcdTarget implements VersionedTarget {
-  private static final Key PROGRESS_KEY = Key.ofUtf8("/tidemark/unfinished-restore");
+  static final Key PROGRESS_KEY = Key.ofUtf8("/tidemark/unfinished-restore");
 
   /** Exists while a put without a comparison may still arrive. No restore ends meanwhile. */
   private static final Key PENDING_PUT_KEY = Key.ofUtf8("/tidemark/unfinished-restore-put");
@@ -61,12 +62,17 @@ class EtcdTarget implements VersionedTarget {
     creationLease = new RevocableLease(client);
     leases = new RestoredLeases(client);
     revisionBump =
-        new RevisionBump(client, KeyRanges.ALL.subtract(PROGRESS_RANGES), this::rewriteProgress);
+        new RevisionBump(
+            client,
+            KeyRanges.ALL.subtract(PROGRESS_RANGES),
+            this::readVersion,
+            this::rewriteProgress);
   }
 
   @Override
   public long readVersion() {
-    return revisionBump.readRevision();
+    // The user may have no access to keys outside the restored ranges and the progress keys.
+    return readKey(PROGRESS_KEY).getHeader().getRevision();
   }
 
   @Override
@@ -261,12 +267,12 @@ class EtcdTarget implements VersionedTarget {
   }
 
   private Optional<KeyValue> readPair(Key key) {
+    return readKey(key).getKvsList().stream().findFirst();
+  }
+
+  private RangeResponse readKey(Key key) {
     var request = RangeRequest.newBuilder().setKey(key.toByteString());
-    return client
-        .readRange(request, EtcdClient.CURRENT_REVISION, EtcdClient.SHORT_TIMEOUT)
-        .getKvsList()
-        .stream()
-        .findFirst();
+    return client.readRange(request, EtcdClient.CURRENT_REVISION, EtcdClient.SHORT_TIMEOUT);
   }
 
   @Override

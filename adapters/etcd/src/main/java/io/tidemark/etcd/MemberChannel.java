@@ -96,10 +96,11 @@ final class MemberChannel implements AutoCloseable {
   }
 
   MemberIdentity readIdentity() {
-    // The member list of a gRPC proxy has no header.
+    // The member list of a gRPC proxy has no header. The user of a source and of a target may read
+    // this key.
     RangeRequest request =
         RangeRequest.newBuilder()
-            .setKey(EtcdClient.ZERO_BYTE)
+            .setKey(EtcdTarget.PROGRESS_KEY.toByteString())
             .setCountOnly(true)
             .setSerializable(true)
             .build();

@@ -4,6 +4,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.etcd.proto.CompactionRequest;
+import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
@@ -18,7 +19,7 @@ final class RevisionBump {
           + " managers, schedulers, kubelets, kube-proxy, and every controller or operator";
 
   /** journal/etcd-restore-revision.md has the measured rates behind these three numbers. */
-  static final long MAX_WRITE_COUNT = 5_000_000;
+  static final long MAX_WRITE_COUNT = 3_000_000;
 
   /** A compaction follows each step, so that the writes take little of the target's quota. */
   private static final int STEP_WRITE_COUNT = 5_000;
@@ -27,20 +28,19 @@ final class RevisionBump {
 
   private final EtcdClient client;
   private final KeyRanges rowRanges;
+  private final LongSupplier revisionReader;
   private final Runnable write;
 
   /**
    * @param rowRanges the keys that an empty target does not have
    * @param write creates one revision, and no key
    */
-  RevisionBump(EtcdClient client, KeyRanges rowRanges, Runnable write) {
+  RevisionBump(
+      EtcdClient client, KeyRanges rowRanges, LongSupplier revisionReader, Runnable write) {
     this.client = client;
     this.rowRanges = rowRanges;
+    this.revisionReader = revisionReader;
     this.write = write;
-  }
-
-  long readRevision() {
-    return client.readHeader(EtcdClient.CURRENT_REVISION).getRevision();
   }
 
   boolean isEmpty() {
@@ -49,7 +49,7 @@ final class RevisionBump {
   }
 
   void checkReachable(long minRevision) {
-    long revision = readRevision();
+    long revision = revisionReader.getAsLong();
     if (minRevision - revision > MAX_WRITE_COUNT) {
       throw new InvalidInputException(
           """
@@ -67,7 +67,7 @@ final class RevisionBump {
   /** Returns the revision at which it has compacted etcd. */
   long raiseRevision(long minRevision) {
     checkEmpty();
-    LongStream.range(0, Math.min(minRevision - readRevision(), STEP_WRITE_COUNT))
+    LongStream.range(0, Math.min(minRevision - revisionReader.getAsLong(), STEP_WRITE_COUNT))
         .boxed()
         .gather(
             Gatherers.mapConcurrent(
@@ -77,7 +77,7 @@ final class RevisionBump {
                   return index;
                 }))
         .forEach(_ -> {});
-    long revision = readRevision();
+    long revision = revisionReader.getAsLong();
     // After the read, so that no key that was created up to the revision escapes the check.
     checkEmpty();
     compactHistory(revision);

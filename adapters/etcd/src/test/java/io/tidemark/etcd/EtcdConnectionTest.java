@@ -231,6 +231,21 @@ class EtcdConnectionTest {
   }
 
   @Test
+  void targetOfAUserWhoCannotReadAllKeysIsNotEmpty() throws Exception {
+    Path user = createCertificate("unprivileged");
+    etcd.enableAuthentication();
+    etcd.grantPermission("progress", "readwrite", "/tidemark/", "--prefix");
+    Path server = restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + user);
+    String url =
+        "%s?cacert=%s&cert=%s&key=%s"
+            .formatted(etcd.getUrl(), server, user, user.resolveSibling("key.pem"));
+    try (var target = new EtcdTarget(new EtcdClient(EtcdUrl.parse(url)))) {
+      assertThat(Waits.awaitAvailable(target::readVersion)).isEqualTo(1);
+      assertThat(target.isEmpty()).isFalse();
+    }
+  }
+
+  @Test
   void leavesAMemberWithoutALeaderBehindALoadBalancer() throws IOException {
     try (var partitioned = new EtcdCluster(directory, 2);
         var balancer = new FaultyProxy(partitioned.getUrl(), Double.MAX_VALUE);

@@ -25,6 +25,7 @@ import tools.jackson.core.JacksonException;
  * @param storageUrl the storage in which the keyword chose it; null in the same case
  * @param uncheckedId a unique ID until the target has been found empty under this record
  * @param minVersion the version that the target has yet to reach. No row is written before.
+ * @param raisedVersion the version that the restore has raised the target to
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record BatchProgress(
@@ -35,7 +36,8 @@ record BatchProgress(
     @Nullable TargetKind targetKind,
     @Nullable String storageUrl,
     @Nullable String uncheckedId,
-    @Nullable Long minVersion) {
+    @Nullable Long minVersion,
+    @Nullable Long raisedVersion) {
   static BatchProgress createUnchecked(
       RecoveryPoint point, RecoveryTarget requested, String storageUrl) {
     boolean isKeyword = requested.findTimestamp().isEmpty();
@@ -47,6 +49,7 @@ record BatchProgress(
         isKeyword ? TargetKind.fromTarget(requested) : null,
         isKeyword ? storageUrl : null,
         UUID.randomUUID().toString(),
+        null,
         null);
   }
 
@@ -70,7 +73,20 @@ record BatchProgress(
   /** Returns a checked record with {@code newMinVersion}. */
   BatchProgress markChecked(@Nullable Long newMinVersion) {
     return new BatchProgress(
-        incarnation, timestamp, ranges, nextKeyHex, targetKind, storageUrl, null, newMinVersion);
+        incarnation,
+        timestamp,
+        ranges,
+        nextKeyHex,
+        targetKind,
+        storageUrl,
+        null,
+        newMinVersion,
+        null);
+  }
+
+  BatchProgress markRaised() {
+    return new BatchProgress(
+        incarnation, timestamp, ranges, nextKeyHex, targetKind, storageUrl, null, null, minVersion);
   }
 
   BatchProgress withNextKey(Key key) {
@@ -82,7 +98,8 @@ record BatchProgress(
         targetKind,
         storageUrl,
         uncheckedId,
-        minVersion);
+        minVersion,
+        raisedVersion);
   }
 
   /** Returns whether {@code target} is the keyword that chose the time, in the same storage. */

@@ -173,7 +173,14 @@ public final class BatchRestore {
   private synchronized List<String> planVersion(VersionedTarget versioned, VersionBump bump) {
     long minVersion = bump.getMinVersion();
     List<String> warnings = new ArrayList<>(bump.warnings());
-    if (!bumpsVersion) {
+    Optional<Long> raisedVersion = unfinished.map(BatchProgress::raisedVersion);
+    if (raisedVersion.isPresent()) {
+      if (raisedVersion.get() <= bump.lastSourceVersion()) {
+        warnings.add(
+            "the source has reached revision %d since the target was raised to %d"
+                .formatted(bump.lastSourceVersion(), raisedVersion.get()));
+      }
+    } else if (!bumpsVersion) {
       warnings.add(
           "the target's revision is not raised above the source's, which reached %d"
               .formatted(bump.lastSourceVersion()));
@@ -335,8 +342,10 @@ public final class BatchRestore {
           nextReportVersion = version + PROGRESS_INTERVAL_VERSIONS;
         }
       }
+      replaceProgress(Optional.of(current.markRaised()));
+    } else {
+      replaceProgress(Optional.of(current.markChecked(null)));
     }
-    replaceProgress(Optional.of(current.markChecked(null)));
   }
 
   private synchronized void replaceProgress(Optional<BatchProgress> replacement) {

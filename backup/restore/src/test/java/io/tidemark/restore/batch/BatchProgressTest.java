@@ -17,7 +17,7 @@ class BatchProgressTest {
         """;
     KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a", "b\n"), KeyRange.ofUtf8("x", ""));
     var expected =
-        new BatchProgress("a1", 300, ranges.toString(), "", null, null, null, null)
+        new BatchProgress("a1", 300, ranges.toString(), "", null, null, null, null, null)
             .withNextKey(Key.parseHex("6100"));
 
     assertThat(expected.toJson()).isEqualTo(json);
@@ -30,9 +30,10 @@ class BatchProgressTest {
         """
         {"incarnation":"a1","timestamp":300,"ranges":"[..]","next_key_hex":"","min_version":20007}\
         """;
-    var expected = new BatchProgress("a1", 300, "[..]", "", null, null, null, 20_007L);
+    var expected = new BatchProgress("a1", 300, "[..]", "", null, null, null, 20_007L, null);
 
     assertThat(expected.toJson()).isEqualTo(json);
     assertThat(BatchProgress.parse(json)).isEqualTo(expected);
+    assertThat(expected.markRaised().toJson()).isEqualTo(json.replace("min_", "raised_"));
   }
 }

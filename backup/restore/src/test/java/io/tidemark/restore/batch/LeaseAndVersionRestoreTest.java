@@ -115,6 +115,21 @@ class LeaseAndVersionRestoreTest {
   }
 
   @Test
+  void warnsOnResumptionOnlyIfTheSourceHasPassedTheRaisedVersion() {
+    target.failsAfterLeasedRow = true;
+    assertThatThrownBy(this::runRestore).hasMessage("injected failure");
+    target.failsAfterLeasedRow = false;
+    Optional<String> progress = target.progress;
+    publishChanges(VersionRecords.createRecord(LAST_VERSION + 100, backup.issueTimestamp()));
+    assertThat(runRestore().warnings()).isEmpty();
+
+    target.progress = progress;
+    publishChanges(VersionRecords.createRecord(MIN_VERSION, backup.issueTimestamp()));
+
+    assertThat(runRestore().warnings()).singleElement().asString().contains("Restart clients");
+  }
+
+  @Test
   void keepsTheHistoryOfATargetWithOtherKeys() {
     target.rows.put(SETTING.key(), SETTING);
     ranges = KeyRanges.of(KeyRange.ofPrefix(Key.ofUtf8("a/")));
