@@ -18,7 +18,6 @@ import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.operation.OperationRunner;
 import io.tidemark.restore.read.RecoveryPoint;
-import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.read.VersionHistory;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -113,16 +112,7 @@ public final class RestoreDriver implements AutoCloseable {
    * Finishes the restore that {@code request} resumes, if it has loaded all data. It does not
    * access the backup's storage, which may have lost the restored time or be gone.
    */
-  public Optional<RestoreResult> finishLoadedRestore(
-      String storageUrl,
-      TaskName task,
-      Optional<IncarnationId> incarnation,
-      RecoveryTarget target,
-      KeyRanges ranges,
-      boolean continuesBackup) {
-    var request =
-        OperationRequest.of(task, ranges, incarnation, target, storageUrl)
-            .withContinuesBackup(continuesBackup);
+  public Optional<RestoreResult> finishLoadedRestore(OperationRequest request) {
     return OperationRunner.findResumed(request, listOperations(UnfinishedRestore::isCommitting))
         .map(
             operation -> {

@@ -3,6 +3,7 @@ package io.tidemark.metadata.topology;
 import io.grpc.Channel;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
+import io.tidemark.metadata.zookeeper.EphemeralNames;
 import io.tidemark.metadata.zookeeper.WriteFence;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -10,10 +11,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
-import java.util.stream.Collectors;
-import org.apache.curator.framework.recipes.nodes.PersistentNode;
-import org.apache.zookeeper.CreateMode;
 
 /**
  * The processes of a cluster. Thread-safe.
@@ -23,11 +20,7 @@ import org.apache.zookeeper.CreateMode;
  */
 public final class Membership {
   private static final String MEMBERS_PATH = "/members";
-  private static final String LIVE_PATH = "/live";
   private static final String RUNS_PATH = "/runs";
-
-  /** Separates the member name from the run's ID in a liveness znode. No name contains it. */
-  private static final String RUN_SEPARATOR = "@";
 
   /** Keeps a member live until it is closed. */
   public interface Registration extends AutoCloseable {
@@ -37,10 +30,12 @@ public final class Membership {
 
   private final ZooKeeperSession session;
   private final DocumentDirectory<Member> members;
+  private final EphemeralNames liveNames;
 
   public Membership(ZooKeeperSession session) {
     this.session = session;
     members = new DocumentDirectory<>(session, MEMBERS_PATH, Member.class);
+    liveNames = new EphemeralNames(session, "/live");
   }
 
   /**
@@ -48,17 +43,7 @@ public final class Membership {
    */
   public Registration registerMember(Member member) {
     members.putValue(member.name(), member.withLatestProtocol());
-    // A znode per run, so that the expiry of the previous run's session does not affect this one.
-    String livePath = LIVE_PATH + "/" + member.name() + RUN_SEPARATOR + UUID.randomUUID();
-    var liveZnode =
-        new PersistentNode(
-            session.getCurator(),
-            CreateMode.EPHEMERAL,
-            /* useProtection= */ false,
-            livePath,
-            new byte[0]);
-    liveZnode.start();
-    return () -> ZooKeeperSession.closeRecipe(liveZnode);
+    return liveNames.addName(member.name())::close;
   }
 
   /** Replaces the record with the member's name if it exists and differs. */
@@ -107,9 +92,7 @@ public final class Membership {
 
   /** Reads, in one request, the names of the members that have a session. */
   public Set<String> readLiveNames() {
-    return session.listChildren(LIVE_PATH).stream()
-        .map(child -> child.substring(0, child.indexOf(RUN_SEPARATOR)))
-        .collect(Collectors.toUnmodifiableSet());
+    return liveNames.readNames();
   }
 
   /** Looks up a member in a cache that fills in the background after its first use. */

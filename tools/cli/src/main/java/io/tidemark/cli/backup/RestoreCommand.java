@@ -19,6 +19,7 @@ import io.tidemark.restore.batch.BatchRestore;
 import io.tidemark.restore.driver.RestoreDriver;
 import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.driver.RestoreResult;
+import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.RollbackScope;
@@ -297,12 +298,13 @@ public final class RestoreCommand extends BaseCommand {
         dryRun
             ? Optional.empty()
             : driver.finishLoadedRestore(
-                backupOptions.getStorageUrl(),
-                backupOptions.getTask(),
-                backupOptions.getIncarnation(),
-                recoveryTarget,
-                ranges,
-                continuesBackup);
+                OperationRequest.of(
+                        backupOptions.getTask(),
+                        ranges,
+                        backupOptions.getIncarnation(),
+                        recoveryTarget,
+                        backupOptions.getStorageUrl())
+                    .withContinuesBackup(continuesBackup));
     RestoreResult restored = finished.orElseGet(() -> loadBackup(driver, recoveryTarget, ranges));
     if (!dryRun) {
       recordRestore(

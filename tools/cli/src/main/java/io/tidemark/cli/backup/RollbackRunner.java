@@ -131,6 +131,8 @@ final class RollbackRunner implements AutoCloseable {
             : "";
     // Without --incarnation, 'backup audit' lists the live incarnation, not the one that was read.
     Stream.concat(Stream.of(rollback.source()), findOtherIncarnation(rollback.source()).stream())
+        // A command also reports the ended rollback of another task, whose storage it lacks.
+        .filter(_ -> rollback.scope().task().equals(scope.task()))
         .forEach(
             incarnation ->
                 backupOptions.recordCommand(
