@@ -11,7 +11,6 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.OpenLock;
-import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.IncarnationSelector;
 import io.tidemark.compactor.AgentWrittenBackup.Group;
 import io.tidemark.compactor.AgentWrittenBackup.Upload;
@@ -295,7 +294,6 @@ class ChangeFollowerTest extends MaintenanceFixture {
   private ChangeFollower createFollower(ObjectStore storage, long afterTs) {
     return new ChangeFollower(
         new IncarnationSelector(storage, "memory", source.layout.task(), Optional.empty()),
-        Encryption.NONE,
         OptionalLong.of(afterTs),
         ranges,
         new SortResources(directory, MEMORY_BYTES, 2));

@@ -9,7 +9,6 @@ import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
-import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
@@ -36,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeFollower implements AutoCloseable {
   private final IncarnationSelector selector;
-  private final Encryption encryption;
   private final SortResources resources;
   private final KeyRanges ranges;
 
@@ -57,12 +55,10 @@ public final class ChangeFollower implements AutoCloseable {
    */
   public ChangeFollower(
       IncarnationSelector selector,
-      Encryption encryption,
       OptionalLong fromTs,
       KeyRanges ranges,
       SortResources resources) {
     this.selector = selector;
-    this.encryption = encryption;
     this.resources = resources;
     Backup newest = openBackup(selector.selectForFollowing(fromTs));
     this.ranges = newest.selectRanges(ranges);
@@ -77,7 +73,7 @@ public final class ChangeFollower implements AutoCloseable {
   }
 
   private Backup openBackup(BackupLayout layout) {
-    return Backup.open(selector.store(), layout, encryption);
+    return Backup.open(selector.store(), layout, selector.encryption());
   }
 
   public long getResolvedTs() {

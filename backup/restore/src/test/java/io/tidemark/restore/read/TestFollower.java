@@ -2,7 +2,6 @@ package io.tidemark.restore.read;
 
 import io.tidemark.api.Change;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.IncarnationSelector;
 import io.tidemark.restore.TestBackup;
 import io.tidemark.restore.sort.SortResources;
@@ -21,7 +20,6 @@ public final class TestFollower implements AutoCloseable {
         new ChangeFollower(
             new IncarnationSelector(
                 backup.getStore(), "test", TestBackup.LAYOUT.task(), Optional.empty()),
-            Encryption.NONE,
             OptionalLong.empty(),
             KeyRanges.ALL,
             SortResources.forProcess());

@@ -11,11 +11,13 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.read.ChangeFollower;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +42,8 @@ import picocli.CommandLine.Option;
       "  tidemark backup changes --storage s3://backups/prod --task payments \\",
       "      --from -10m --to latest --key account/42 --previous",
       "  tidemark backup changes --storage s3://backups/prod --task payments \\",
-      "      --from earliest --to latest --prefix tenant/7/ --count-by 1m"
+      "      --from earliest --to latest --prefix tenant/7/ --count-by 1m",
+      "  tidemark backup changes --storage s3://backups/prod --task payments --from now --follow"
     })
 final class BackupChangesCommand extends BaseCommand {
   private record Write(
@@ -48,13 +51,17 @@ final class BackupChangesCommand extends BaseCommand {
 
   private record Replacement(@JsonUnwrapped Write write, @Nullable String previousValue) {}
 
+  private record Resolved(@JsonTimestamp long resolvedTs) {}
+
   /** Converts {@code earliest} to an empty result. */
   static final class FromConverter implements ITypeConverter<OptionalLong> {
     @Override
     public OptionalLong convert(String text) {
-      return text.equals("earliest")
-          ? OptionalLong.empty()
-          : OptionalLong.of(new TimestampConverter().convert(text));
+      return switch (text) {
+        case "earliest" -> OptionalLong.empty();
+        case "now" -> OptionalLong.of(Timestamps.fromInstant(Instant.now()));
+        default -> OptionalLong.of(new TimestampConverter().convert(text));
+      };
     }
   }
 
@@ -66,16 +73,23 @@ final class BackupChangesCommand extends BaseCommand {
       paramLabel = "TS",
       converter = FromConverter.class,
       description =
-          "Print the writes after this time: 'earliest', " + TimestampConverter.FORMATS + ".")
+          "Print the writes after this time: 'earliest', 'now', "
+              + TimestampConverter.FORMATS
+              + ".")
   private OptionalLong fromTs;
 
   @Option(
       names = "--to",
-      required = true,
       paramLabel = "TS",
       converter = RecoveryTargetConverter.class,
       description = "Print the writes up to and including this time, or 'latest'.")
-  private RecoveryTarget target;
+  private @Nullable RecoveryTarget target;
+
+  @Option(
+      names = "--follow",
+      description =
+          "Instead of --to: print writes as they are published, until stopped. A line {\"resolved_ts\"} says that every write up to that time has been printed; pass it as --from to resume.")
+  private boolean follows;
 
   @Mixin private RangeOptions rangeOptions;
 
@@ -107,7 +121,40 @@ final class BackupChangesCommand extends BaseCommand {
     if (countInterval != null && countInterval.toMillis() < 1) {
       throw createUsageError("--count-by must be at least 1ms");
     }
+    if (follows == (target != null)) {
+      throw createUsageError("pass either --to or --follow");
+    }
+    if (follows && (countInterval != null || printsPreviousValues)) {
+      throw createUsageError("--follow excludes --count-by and --previous");
+    }
     KeyRanges ranges = rangeOptions.getRangesWithKeys(keyArguments);
+    if (target == null) {
+      followChanges(ranges);
+    } else {
+      printChanges(target, ranges);
+    }
+  }
+
+  private void followChanges(KeyRanges ranges) {
+    try (ObjectStore store = backupOptions.openStore();
+        var follower =
+            new ChangeFollower(
+                backupOptions.createSelector(store),
+                fromTs,
+                ranges,
+                temporaryDirectory.getResources())) {
+      new FollowLoop(follower, this::printProgress)
+          .runUntilStopped(
+              change -> printJsonLine(formatWrite(change)),
+              resolvedTs -> {
+                printJsonLine(new Resolved(resolvedTs));
+                checkOutput();
+              },
+              /* stopsAtEnd= */ backupOptions.getIncarnation().isPresent());
+    }
+  }
+
+  private void printChanges(RecoveryTarget target, KeyRanges ranges) {
     Optional<ChangeCounter> counter =
         Optional.ofNullable(countInterval)
             .map(interval -> new ChangeCounter(interval, this::printJsonLine));
