@@ -1,6 +1,5 @@
 package io.tidemark.restore.operation;
 
-
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
