@@ -8,6 +8,7 @@ import io.tidemark.api.proto.TaskQueryGrpc;
 import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.api.store.StoreAdapter;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.coordinator.admin.TaskAdminService;
 import io.tidemark.coordinator.admin.TaskQueryService;
 import io.tidemark.coordinator.context.ClockStepRecorder;
@@ -110,18 +111,26 @@ public final class Coordinator implements AutoCloseable {
     StoreAdapter adapter = StoreAdapter.loadAdapter(server.getConfig().source());
     MetadataClient metadata =
         MetadataClient.connectServer(server.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
+    var storages = new StorageCache(storeFactory);
     return new Coordinator(
         server,
         new CoordinatorContext(
             server.getName(),
             metadata,
             server.getChannelPool(),
-            new StorageCache(storeFactory),
+            storages,
             switch (adapter) {
               case EmbeddedAdapter embedded -> embedded.openSourceStore(server, metadata);
               case SidecarAdapter sidecar ->
                   new TimelineSourceStore(
-                      metadata, sidecar.openSource(requireNonNull(server.getConfig().source())));
+                      metadata,
+                      sidecar.openSource(requireNonNull(server.getConfig().source())),
+                      task ->
+                          storages
+                              .getStore(task.storageUrl())
+                              .readTime(
+                                  new BackupLayout(task.name(), task.incarnation())
+                                      .getRootDirectory()));
               default ->
                   throw new IllegalArgumentException(
                       "adapter %s implements neither EmbeddedAdapter nor SidecarAdapter"

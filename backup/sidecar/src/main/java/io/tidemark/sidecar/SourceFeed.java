@@ -40,6 +40,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   private final PartitionAssignment assignment;
   private final LeaseRecorder leases;
   private final StoredStreamReader storedStreams = new StoredStreamReader();
+  private final StorageTimes storageTimes = new StorageTimes();
   private final ReaderPool readers = new ReaderPool();
 
   /** Confined to the thread that calls {@link #advanceTimeline}. */
@@ -51,7 +52,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   /** Joins the election of each partition as {@code processName}. */
   public SourceFeed(MetadataClient metadata, ChangeSource source, String processName) {
     this.source = source;
-    timeline = new Timeline(metadata, source);
+    timeline = new Timeline(metadata, source, storageTimes);
     streams = new SourceStreams(metadata, source, timeline, storedStreams);
     leases =
         new LeaseRecorder(
@@ -205,7 +206,9 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   /** Gives commits their times also while no task uploads, because one can start in the past. */
   void advanceTimeline() {
     assignment.resignIfStalled(sourceOutage.elapsed());
-    if (!assignment.listGroups().isEmpty()) {
+    if (assignment.listGroups().isEmpty()) {
+      timeline.refreshStorageClocks();
+    } else {
       timeline.advanceTimeline();
     }
     sourceOutage.reset().start();
@@ -228,5 +231,6 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   public void close() {
     assignment.close();
     readers.close();
+    storageTimes.close();
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -61,6 +62,16 @@ public interface ObjectStore extends AutoCloseable {
    */
   default boolean mayLoseReplacedObject(String name) {
     return false;
+  }
+
+  /**
+   * Returns a time that the storage's clock showed during this call, rounded down by up to a
+   * second, or empty if this back end cannot read one. It makes one attempt.
+   *
+   * @param directory an existing one, in which the caller may write
+   */
+  default Optional<Instant> readTime(String directory) {
+    return Optional.empty();
   }
 
   /** Writes an object durably if it does not exist. */

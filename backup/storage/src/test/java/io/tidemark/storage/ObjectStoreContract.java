@@ -3,6 +3,7 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +42,20 @@ public abstract class ObjectStoreContract {
     assertThat(store.getRange("a/b", 9, 1).orElseThrow()).isEmpty();
     assertThat(store.getObject("a/missing")).isEmpty();
     assertThat(store.getRange("missing/b", 0, 1)).isEmpty();
+  }
+
+  @Test
+  final void readsTheClockThatDatesItsObjectsAndKeepsNoObject() {
+    store.putImmutable("task/before", CONTENT);
+    Instant time = store.readTime("task/").orElseThrow();
+    store.putImmutable("task/later", CONTENT);
+
+    List<ObjectSummary> objects = store.listObjects("").toList();
+    assertThat(objects).hasSize(2);
+    assertThat(time)
+        .isBetween(
+            objects.getFirst().lastModified().minusSeconds(1),
+            objects.getLast().lastModified().plusSeconds(1));
   }
 
   @Test

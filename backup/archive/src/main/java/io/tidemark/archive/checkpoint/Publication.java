@@ -65,7 +65,7 @@ public record Publication(
     return new Publication(checkpointTs, snapshot, newStreams, lineages, foundSegments, clockSteps);
   }
 
-  Publication addClockSteps(List<ClockStep> steps) {
+  public Publication addClockSteps(List<ClockStep> steps) {
     return new Publication(
         checkpointTs,
         snapshot,

@@ -74,6 +74,17 @@ final class BlockerExplainer {
         .toList();
   }
 
+  /** Describes up to {@code limit} agents that the owner cannot reach, also those that stand by. */
+  List<String> describeUnreachableAgents(int limit) {
+    return unreachableNodes.stream()
+        .limit(limit)
+        .map(
+            node ->
+                "the owner cannot reach %s: %s"
+                    .formatted(node, getCondition(node).subscriptionError()))
+        .toList();
+  }
+
   TaskBlocker explainBlocker(Blocker blocker) {
     GroupId group = blocker.group();
     String node =

@@ -68,7 +68,8 @@ public final class ProgressReporter {
     var progress =
         TaskProgress.newBuilder()
             .addAllSlowestNodes(listSlowestNodes(explainer, observation.time()))
-            .addAllUploadFailures(explainer.listUploadFailures(MAX_BLOCKER_COUNT));
+            .addAllUploadFailures(explainer.listUploadFailures(MAX_BLOCKER_COUNT))
+            .addAllWarnings(explainer.describeUnreachableAgents(MAX_BLOCKER_COUNT));
     observation.checkpoint().ifPresent(checkpoint -> addCheckpoint(progress, checkpoint));
     if (stalled) {
       findPublishBlocker(observation, stallTs).ifPresent(progress::addBlockers);

@@ -12,9 +12,11 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.api.store.RejoinVersion;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.Lifecycle;
+import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.context.TaskStorage;
@@ -176,7 +178,20 @@ final class EffectExecutor implements AutoCloseable {
 
   private TaskEvent writeCheckpoint(TaskEffect.WriteCheckpoint write) {
     return writer.writeCheckpoint(
-        write.transition(), () -> write.barrier().map(this::isCurrent).orElse(true));
+        addClockSteps(write.transition()), () -> write.barrier().map(this::isCurrent).orElse(true));
+  }
+
+  /** A step is recorded before any later time is closed, so no published time lacks its step. */
+  private Transition addClockSteps(Transition transition) {
+    if (!(transition instanceof Transition.Publish publish)) {
+      return transition;
+    }
+    List<ClockStep> steps =
+        context.sourceStore().readClockSteps().stream()
+            .filter(step -> step.untilTs() > spec.startTs())
+            .toList();
+    return new Transition.Publish(
+        publish.incarnation(), publish.owner(), publish.publication().addClockSteps(steps));
   }
 
   private boolean isCurrent(RejoinBarrier barrier) {

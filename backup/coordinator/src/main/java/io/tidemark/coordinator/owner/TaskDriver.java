@@ -11,6 +11,7 @@ import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.api.proto.ProbeDutiesRequest.MissingUploads;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
+import io.tidemark.api.store.SourceStore;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.Lifecycle;
@@ -78,6 +79,7 @@ final class TaskDriver implements AutoCloseable {
   private final EffectExecutor executor;
   private final SubscriptionSet subscriptions;
   private final ProgressReporter progressReporter;
+  private final SourceStore sourceStore;
   private final PeriodicTask ticker;
   private final PeriodicTask handleChecker;
   private final PeriodicTask keyRecorder;
@@ -92,6 +94,7 @@ final class TaskDriver implements AutoCloseable {
   TaskDriver(CoordinatorContext context, Term term, TaskRecord task, boolean isSuspended) {
     this.task = task;
     this.isSuspended = isSuspended;
+    sourceStore = context.sourceStore();
     spec = task.spec();
     lifecycleCheck = new LifecycleCheck(context);
     if (isSuspended && task.isLive()) {
@@ -239,6 +242,7 @@ final class TaskDriver implements AutoCloseable {
     }
     TaskProgress.Builder progress = progressReporter.reportProgress(observation).toBuilder();
     keysetFailure.ifPresent(progress::addUploadFailures);
+    progress.addAllWarnings(sourceStore.listWarnings());
     return progress.build();
   }
 

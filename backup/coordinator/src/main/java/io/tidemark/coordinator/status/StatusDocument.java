@@ -29,6 +29,7 @@ public record StatusDocument(
     @Nullable BacklogDocument backlog,
     List<NodeDocument> slowestNodes,
     List<UploadFailureDocument> uploadFailures,
+    List<String> warnings,
     String storageUrl,
     @Nullable String storageWarning,
     List<RangeDocument> ranges,
@@ -109,6 +110,7 @@ public record StatusDocument(
         progress.getUploadFailuresList().stream()
             .map(failure -> new UploadFailureDocument(failure.getNode(), failure.getDetail()))
             .toList(),
+        progress.getWarningsList(),
         status.getStorageUrl(),
         status.hasStorageWarning() ? status.getStorageWarning() : null,
         status.getRangesList().stream().map(RangeDocument::of).toList(),

@@ -50,6 +50,7 @@ function renderSummary(task) {
     "Restorable window": renderWindow(task),
     "Verified up to": status.verified_ts && renderTime(formatTimestamp(status.verified_ts)),
     Damage: status.damage,
+    Warnings: status.warnings?.join("; "),
     Owner: formatOwner(status),
     "Flush interval": status.flush_interval,
     "Base snapshot":

@@ -24,4 +24,16 @@ class BlockerExplainerTest {
         .isEqualTo(
             "no node reports this range; group 2 is unavailable: no placement server answers");
   }
+
+  @Test
+  void namesAStandbyThatTheOwnerCannotReach() {
+    var explainer =
+        new BlockerExplainer(
+            Map.of(
+                "agent-1", NodeCondition.ofStatus(AgentStatusMessage.getDefaultInstance()),
+                "agent-2", NodeCondition.ofError("another process has its address")));
+
+    assertThat(explainer.describeUnreachableAgents(8))
+        .containsExactly("the owner cannot reach agent-2: another process has its address");
+  }
 }

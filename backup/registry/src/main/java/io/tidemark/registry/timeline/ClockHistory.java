@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The irregular readings of a {@link Timeline}'s clock. It has no clock or I/O.
  *
  * @param gaps times without a reading: an outage or a step ahead, which look alike
- * @param backwardSteps times that were closed before the clock reached them for the last time. The
- *     commits of those times have later timestamps.
+ * @param backwardSteps times that were closed before the clock reached them for the last time, or
+ *     that passed while the clocks disagreed. The commits of those times have later timestamps.
  * @param forwardSteps times that the clock skipped while a process ran, and has not returned from
  * @param pendingTimes the closed times above the last step, while the clock is behind them
  */
@@ -24,7 +24,7 @@ record ClockHistory(
   static final ClockHistory EMPTY = new ClockHistory(List.of(), List.of(), List.of(), null);
 
   /** A slow source delays timestamps by as much. */
-  private static final Duration TOLERANCE = Duration.ofSeconds(3);
+  static final Duration TOLERANCE = Duration.ofSeconds(3);
 
   /** Longer than the interval at which a coordinator reads the clock. */
   private static final long EXTENSION_MILLIS = 10_000;
@@ -56,6 +56,15 @@ record ClockHistory(
             ? List.of(new ClockStep(pendingTimes.afterTs(), passedTs))
             : List.of();
     return new ClockHistory(gaps, ClockStep.mergeSteps(backwardSteps, passed), forwardSteps, null);
+  }
+
+  /** Adds the times after {@code closedTs}, in which no commit got a timestamp. */
+  ClockHistory addStall(long closedTs, long nowTs) {
+    return new ClockHistory(
+        gaps,
+        ClockStep.mergeSteps(backwardSteps, List.of(new ClockStep(closedTs, nowTs))),
+        forwardSteps,
+        pendingTimes);
   }
 
   /**

@@ -23,16 +23,27 @@ final class ClockMonitor {
   private final InstantSource clock;
   private final Ticker ticker;
   private final Document<ClockHistory> history;
+
+  /** The closed timestamp at the last disagreement of the clocks. */
+  private final Document<Long> stallTs;
+
   private volatile @Nullable Reading lastReading;
 
   ClockMonitor(MetadataClient metadata, InstantSource clock, Ticker ticker) {
     this.clock = clock;
     this.ticker = ticker;
     history = metadata.openDocument("timeline-clock", ClockHistory.class, ClockHistory.EMPTY);
+    stallTs = metadata.openDocument("timeline-clock-stall", Long.class, 0L);
   }
 
-  Reading readClock() {
-    return new Reading(clock.instant(), ticker.read());
+  /** Records a disagreement of the clocks, which stalls the timeline at {@code closedTs}. */
+  Reading readClock(long closedTs) {
+    try {
+      return new Reading(clock.instant(), ticker.read());
+    } catch (ConfirmedClock.DisagreementException e) {
+      stallTs.updateValue(current -> Math.max(current, closedTs));
+      throw e;
+    }
   }
 
   List<ClockStep> readBackwardSteps() {
@@ -51,6 +62,9 @@ final class ClockMonitor {
             : Duration.between(last.time, reading.time)
                 .minusNanos(reading.tickerNanos - last.tickerNanos);
     boolean isIrregular = closedTs > 0 && ClockHistory.isIrregular(closedTs, nowTs);
+    if (isIrregular && nowTs > closedTs && stallTs.readValue() >= closedTs) {
+      history.updateValue(current -> current.addStall(closedTs, nowTs));
+    }
     if (isIrregular || hasPendingTimes()) {
       history.updateValue(
           current -> {
@@ -63,7 +77,7 @@ final class ClockMonitor {
 
   /** A clock that is behind passes closed times also while the source does not answer. */
   void recordReadingDuringOutage(long closedTs) {
-    Reading reading = readClock();
+    Reading reading = readClock(closedTs);
     if (reading.getTimestamp() < closedTs || hasPendingTimes()) {
       recordReading(closedTs, reading);
     }

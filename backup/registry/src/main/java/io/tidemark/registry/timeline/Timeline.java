@@ -41,6 +41,7 @@ public final class Timeline {
 
   private final ChangeSource source;
   private final TaskRegistry registry;
+  private final ConfirmedClock confirmedClock;
   private final ClockMonitor clock;
   private final Ticker ticker;
   private final Document<TimelinePage> newestPage;
@@ -52,12 +53,31 @@ public final class Timeline {
   private final Cache<Long, TimelinePage> pageCache =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PAGE_COUNT).build();
 
-  /** Takes its times from the metadata servers, so that the clock of no other process matters. */
+  /** Compares the metadata servers' clock only with that of this process. */
   public Timeline(MetadataClient metadata, ChangeSource source) {
-    this(metadata, source, metadata::readServerTime, Ticker.systemTicker());
+    this(metadata, source, _ -> Optional.empty());
   }
 
-  Timeline(MetadataClient metadata, ChangeSource source, InstantSource clock, Ticker ticker) {
+  /** Takes its times from the metadata servers, as far as {@link ClockComparison} confirms them. */
+  public Timeline(MetadataClient metadata, ChangeSource source, StorageTimeReader storageTimes) {
+    this(
+        metadata,
+        source,
+        new ConfirmedClock(
+            metadata::readServerTime,
+            InstantSource.system(),
+            TaskRegistry.of(metadata)::readState,
+            task ->
+                new StorageClock(
+                    () -> storageTimes.readTime(task),
+                    Ticker.systemTicker(),
+                    Thread::startVirtualThread),
+            Ticker.systemTicker()),
+        Ticker.systemTicker());
+  }
+
+  Timeline(MetadataClient metadata, ChangeSource source, ConfirmedClock clock, Ticker ticker) {
+    confirmedClock = clock;
     this.source = source;
     registry = TaskRegistry.of(metadata);
     this.clock = new ClockMonitor(metadata, clock, ticker);
@@ -67,9 +87,19 @@ public final class Timeline {
     firstIndex = metadata.openDocument("timeline-first-page", Long.class, 0L);
   }
 
-  /** Returns the wall times whose commits have later timestamps, because the clock stepped back. */
+  /** Returns the wall times whose commits have later timestamps, because a clock was wrong. */
   public List<ClockStep> readClockSteps() {
     return clock.readBackwardSteps();
+  }
+
+  /** Reads the clocks, and describes that of the metadata server if no other confirms it. */
+  public Optional<String> readClockWarning() {
+    return confirmedClock.readWarning();
+  }
+
+  /** Lets a standby confirm times also if it takes over during an outage of the storage. */
+  public void refreshStorageClocks() {
+    var _ = confirmedClock.refreshStorageClocks();
   }
 
   /** Returns the highest timestamp that any process has closed. */
@@ -117,7 +147,7 @@ public final class Timeline {
       TimelinePage before = newestPage.readValue();
       var stopwatch = Stopwatch.createStarted(ticker);
       SourceWatermark watermark = readWatermark(before);
-      ClockMonitor.Reading reading = clock.readClock();
+      ClockMonitor.Reading reading = clock.readClock(before.closedTs());
       long nowTs = reading.getTimestamp();
       Duration age = stopwatch.elapsed();
       if (age.compareTo(MAX_WATERMARK_AGE) > 0) {

@@ -19,6 +19,7 @@ import io.tidemark.api.store.ClockStep;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.TestMetadataServer;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
+import io.tidemark.registry.task.RegistryState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,9 +37,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TimelineTest {
-  /** The source had committed {@code version} at the wall time {@code timestamp}. */
-  private record WallTime(long timestamp, long version) {}
-
   /** Each runs once, after the source has answered and before the timeline reads the clock. */
   private final Queue<Runnable> concurrentActions = new ArrayDeque<>();
 
@@ -193,66 +191,6 @@ class TimelineTest {
         .matches(step -> step.containsTimestamp(behindTs) && step.containsTimestamp(closedTs));
   }
 
-  /** Expected to fail: a step ahead that no running process has measured looks like an outage. */
-  @Test
-  void knownIssueRecordsTheTimesOfAClockThatWasAheadFromAReboot() {
-    Instant correctTime = now;
-    otherTimeline.advanceTimeline();
-    now = now.plusSeconds(15);
-    appendEachSecond(30);
-    now = now.minusSeconds(15);
-    appendEachSecond(1);
-    long lackingTs = Timestamps.fromInstant(correctTime.plusSeconds(10));
-    boolean isRecorded =
-        timeline.readClockSteps().stream().anyMatch(step -> step.containsTimestamp(lackingTs));
-
-    assertThatThrownBy(() -> assertThat(isRecorded).as("the time that lacks commits").isTrue())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the time that lacks commits");
-  }
-
-  /** Expected to fail: a step ahead may also have corrected a clock that was behind. */
-  @Test
-  void knownIssueRecordsTheTimesOfAClockThatIsStillAhead() {
-    assertLackingTimeIsNotRecorded(runClockAhead());
-  }
-
-  /** Expected to fail: only one step back of the same length is matched with a step ahead. */
-  @Test
-  void knownIssueRecordsTheTimesOfAClockThatReturnedInTwoSteps() {
-    WallTime lackingTime = runClockAhead();
-    for (int count = 0; count < 2; count++) {
-      now = now.minusMillis(7500);
-      appendEachSecond(10);
-    }
-
-    assertLackingTimeIsNotRecorded(lackingTime);
-  }
-
-  /** Expected to fail: no process sees whether the clock passes the remaining closed times. */
-  @Test
-  void knownIssueRecordsTheTimesThatAClockPassesAgainAfterTheLastReading() {
-    appendEachSecond(60);
-    now = now.minusSeconds(60);
-    appendEachSecond(1);
-    passTime(Duration.ofSeconds(40));
-
-    assertLackingTimeIsNotRecorded(new WallTime(Timestamps.fromInstant(now), version));
-  }
-
-  /**
-   * Expected to fail: the readings are those of {@link #recordsTheTimesOfAClockThatWasAheadTwice}.
-   */
-  @Test
-  void knownIssueRecordsNoExactTimeOfAClockThatWasBehindTwice() {
-    long exactTs = stepClockBackTwice();
-    boolean isRecorded = isInClockStep(exactTs);
-
-    assertThatThrownBy(() -> assertThat(isRecorded).as("the exact time is refused").isFalse())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the exact time is refused");
-  }
-
   /** The clock is ahead from the start, so each step back is a correction. */
   @Test
   void recordsTheTimesOfAClockThatWasAheadTwice() {
@@ -368,16 +306,6 @@ class TimelineTest {
     assertThat(interval.getVersion(199)).isEqualTo(4);
   }
 
-  /** Sets the clock 15 s ahead for 60 s, and returns a correct time in that period. */
-  private WallTime runClockAhead() {
-    appendEntries(1);
-    now = now.plusSeconds(15);
-    appendEachSecond(20);
-    var time = new WallTime(Timestamps.fromInstant(now.minusSeconds(15)), version);
-    appendEachSecond(40);
-    return time;
-  }
-
   /** Steps the clock back, ahead and back by 8 s, and returns a reading between the last two. */
   private long stepClockBackTwice() {
     appendEntries(1);
@@ -389,14 +317,6 @@ class TimelineTest {
     now = now.minusSeconds(8);
     appendEachSecond(1);
     return middleTs;
-  }
-
-  private void assertLackingTimeIsNotRecorded(WallTime time) {
-    assertThat(readVersion(time.timestamp())).isLessThan(time.version());
-    boolean isRecorded = isInClockStep(time.timestamp());
-    assertThatThrownBy(() -> assertThat(isRecorded).as("the time that lacks commits").isTrue())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the time that lacks commits");
   }
 
   private boolean isInClockStep(long timestamp) {
@@ -459,7 +379,17 @@ class TimelineTest {
             return tickerNanos;
           }
         };
-    return new Timeline(metadata, new FakeSource(), () -> now, ticker);
+    // One machine with one clock. WrongClockTest has several.
+    var clock =
+        new ConfirmedClock(
+            () -> now,
+            () -> now,
+            () -> RegistryState.EMPTY,
+            _ -> {
+              throw new AssertionError("no task has a storage");
+            },
+            ticker);
+    return new Timeline(metadata, new FakeSource(), clock, ticker);
   }
 
   private final class FakeSource implements ChangeSource {

@@ -57,10 +57,15 @@ public interface SourceStore extends AutoCloseable {
   }
 
   /**
-   * Returns the wall times whose commits have later timestamps, because the clock has stepped back.
-   * A restore to such a time would lack them.
+   * Returns the wall times whose commits have later timestamps, because a clock was wrong. A
+   * restore to such a time would lack them.
    */
   default List<ClockStep> readClockSteps() {
+    return List.of();
+  }
+
+  /** Returns the faults of the store that stall no task, for their status. Does no I/O. */
+  default List<String> listWarnings() {
     return List.of();
   }
 

@@ -33,6 +33,7 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -173,6 +174,26 @@ final class FileObjectStore implements ObjectStore {
     return runOperation("read", name, RootDirectory::findAttributes)
         .filter(BasicFileAttributes::isRegularFile)
         .isPresent();
+  }
+
+  /** A file server sets the modification time of a new file from its own clock. */
+  @Override
+  public Optional<Instant> readTime(String directory) {
+    return runOperation(
+        "write",
+        directory + CREATION_PREFIX + UUID.randomUUID(),
+        (root, file) -> {
+          try {
+            root.openFile(file, CREATE_NEW, WRITE).close();
+            return Optional.of(
+                root.findAttributes(file)
+                    .orElseThrow(() -> new NoSuchFileException(file.toString()))
+                    .lastModifiedTime()
+                    .toInstant());
+          } finally {
+            root.deleteFileIfExists(file);
+          }
+        });
   }
 
   @Override

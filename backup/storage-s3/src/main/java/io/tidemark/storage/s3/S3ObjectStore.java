@@ -26,6 +26,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -43,10 +44,12 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadBucketRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -56,6 +59,7 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.DateUtils;
 
 /** Objects under a prefix of an S3 bucket. */
 final class S3ObjectStore implements ObjectStore {
@@ -182,6 +186,31 @@ final class S3ObjectStore implements ObjectStore {
     return !S3Failures.retryRequest(
         BRIEF_RETRIES,
         () -> sendRequest("inspect", name, () -> protection.isProtected(prefix + name)));
+  }
+
+  /** A refusal has a date too, also that of a request which was signed with a wrong clock. */
+  @Override
+  public Optional<Instant> readTime(String directory) {
+    var request =
+        HeadBucketRequest.builder()
+            .bucket(bucket)
+            .overrideConfiguration(S3Timeouts.limitRead(0))
+            .build();
+    return sendRequest(
+        "read the time of",
+        directory,
+        () -> {
+          SdkHttpResponse response;
+          try {
+            response = client.headBucket(request).sdkHttpResponse();
+          } catch (S3Exception e) {
+            response = e.awsErrorDetails().sdkHttpResponse();
+            if (response.firstMatchingHeader("Date").isEmpty()) {
+              throw e;
+            }
+          }
+          return response.firstMatchingHeader("Date").map(DateUtils::parseRfc1123Date);
+        });
   }
 
   @Override

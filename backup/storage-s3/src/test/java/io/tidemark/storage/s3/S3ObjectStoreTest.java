@@ -117,6 +117,14 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     return ObjectStores.open("s3://backups/a b+c%20&é/" + UUID.randomUUID(), settings);
   }
 
+  /** S3 also refuses a request that a wrong clock has signed. */
+  @Test
+  void readsTheClockFromARefusal() {
+    try (ObjectStore store = ObjectStores.open("s3://missing-" + UUID.randomUUID(), settings)) {
+      assertThat(store.readTime("task/")).isPresent();
+    }
+  }
+
   @Test
   void earlierStateOfAnUnversionedBucketIsNotReportedAsDamage() {
     String url = "s3://backups/" + UUID.randomUUID();

@@ -1,5 +1,7 @@
 package io.tidemark.cli.backup;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
@@ -17,6 +19,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.TaskSpec;
+import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.Durations;
@@ -47,6 +50,7 @@ import picocli.CommandLine.Option;
     })
 final class BackupStartCommand extends BaseCommand {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
   private record Result(String name, @JsonTimestamp long checkpointTs, Path configFile) {}
@@ -112,7 +116,7 @@ final class BackupStartCommand extends BaseCommand {
       // An existing task keeps running even if this command's options are refused.
       cluster.detachProcesses();
       existing.ifPresent(this::checkSameOptions);
-      long checkpointTs = client.waitForCheckpoint(task, OptionalLong.empty(), timeout);
+      long checkpointTs = waitForCheckpoint(client);
       printResult(
           new Result(task.value(), checkpointTs, cluster.getConfigFile()),
           """
@@ -138,6 +142,26 @@ final class BackupStartCommand extends BaseCommand {
         }
         printProgress("Warning: " + e.getMessage());
       }
+    }
+  }
+
+  /** A stall that needs the operator must not stay hidden until the timeout. */
+  private long waitForCheckpoint(TaskAdminClient client) {
+    var waitTime = Stopwatch.createStarted();
+    PeriodicTask.Action printBlocker =
+        () -> {
+          if (waitTime.elapsed().compareTo(PROGRESS_INTERVAL) >= 0) {
+            client.getTaskStatus(task).getBlockersList().stream()
+                .findFirst()
+                .ifPresent(
+                    blocker ->
+                        printProgress(
+                            "Waiting: "
+                                + CharMatcher.javaIsoControl().removeFrom(blocker.getDetail())));
+          }
+        };
+    try (var _ = PeriodicTask.start("print-blocker", PROGRESS_INTERVAL, printBlocker)) {
+      return client.waitForCheckpoint(task, OptionalLong.empty(), timeout);
     }
   }
 

@@ -105,6 +105,7 @@ final class StatusFormatter {
     for (TaskProgress.UploadFailure failure : progress.getUploadFailuresList()) {
       fields.addRow("Cannot upload:", failure.getNode() + ": " + escapeText(failure.getDetail()));
     }
+    progress.getWarningsList().forEach(warning -> fields.addRow("Warning:", escapeText(warning)));
     return task.getBlockersCount() == 0
         ? fields.toString()
         : fields + "\n\n" + formatBlockers(task);

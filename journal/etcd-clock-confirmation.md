@@ -1,0 +1,46 @@
+# A second clock confirms the times of an etcd backup
+
+## Problem
+
+etcd records no time, so the timeline took each one from the leading metadata server. A model that tested it set only that clock 15 s ahead. A wall time then resolved, with exit status 0,
+to a state without the 114 writes of its last 15 s. After a reboot with that clock, the same held once it was corrected. [The rules that infer a step](bug-etcd-wall-time-after-clock-step.md) cannot
+see a clock that is still ahead, because one clock cannot show that it is wrong.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules about steps | A step ahead, an outage and the correction of a slow clock give the same readings. |
+| Compare with the sidecar's clock | `backup start` runs both on one machine. |
+| Trust the two if they are on different machines | Containers of one host look like different machines, and a sidecar does not know which metadata server leads. |
+| Stall whenever the metadata server's clock is unconfirmed | Safe, but a stall can outlast etcd's history although two other clocks agree. |
+| Take the storage's time | It has a resolution of a second, and one wrong clock would again misplace times. |
+| **Use the metadata server's time, or else this process's, if the storage's clock confirms it. Otherwise stall.** | Chosen (`ClockComparison`) |
+
+## Decision
+
+`ObjectStore.readTime` returns the `Date` of a response, or the modification time of a new file. An error response counts too, because S3 refuses a request that a wrong clock has signed.
+A probe object with a listing would have worked for every back end, but nodes may not delete, and Object Lock would keep each probe.
+
+Each process reads that clock every 10 s in the background, and extrapolates it with its monotonic clock. A step of a wall clock therefore shows at the next flush without a request, and an outage of the storage stops nothing.
+A process that has never reached the storage closes no time: after a reboot, the time service and the storage are often unreachable for the same reason. With several tasks, any one storage suffices.
+Without a task, or with a back end that has no clock, the metadata server and the process must agree.
+
+## Wrong guesses
+
+- **A stall alone is not safe.** The writes of the stall get the time of its end, so a wall time within it resolves to the state of its start. That is the original wrong answer with another cause.
+  A process that refuses a time now records the closed timestamp, and the one that closes the next time adds the period to the refused times.
+- The owner copied such periods into the checkpoint once a second, which left up to a second in which the published times lacked them. Each publish now carries them.
+
+## Cost
+
+One request every 10 s for each task, sidecar and coordinator. One more read of the metadata servers for each closed time and for each publish. A wrong clock of the storage alone stalls the task, also on several machines.
+`backup start` now prints the blocker every 15 s, because it would otherwise wait for an hour in silence.
+
+## Remaining
+
+A local directory on one machine has one clock. A virtual machine that is suspended stops both of its clocks, so its times can be early until the next read, for up to 10 s.
+
+## Tests
+
+`WrongClockTest` makes each machine's clock wrong, from a step or a reboot, and checks every second for an exact answer or a refusal. `ObjectStoreContract` checks the back ends.
