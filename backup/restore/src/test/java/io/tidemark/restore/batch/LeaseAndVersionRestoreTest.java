@@ -16,13 +16,17 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.Row;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.api.source.VersionedTarget;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.BackupLocation;
 import io.tidemark.restore.TestBackup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -214,6 +218,26 @@ class LeaseAndVersionRestoreTest {
     assertThat(target.rows.values()).extracting(Row::lease).containsExactly(LEASE, LEASE, LEASE);
   }
 
+  /** A sidecar wrote the fixture. Each key names the kind of file that holds it. */
+  @Test
+  void restoresTheLeasesOfTheStoredFormat() {
+    String url =
+        "file://" + Path.of("src/test/resources/fixtures/v4-leases/storage").toAbsolutePath();
+    time = new RecoveryTarget.Latest();
+    try (ObjectStore store = ObjectStores.open(url)) {
+      BackupLayout layout = new BackupCatalog(store).listIncarnations().getFirst();
+
+      assertThat(runRestore(store, layout).warnings()).isEmpty();
+    }
+
+    assertThat(target.rows.values())
+        .containsExactly(
+            new Row(Key.ofUtf8("compacted"), VALUE, new Lease(1, 1000)),
+            new Row(Key.ofUtf8("plain"), VALUE),
+            new Row(Key.ofUtf8("segment"), VALUE, new Lease(2, 2000)),
+            new Row(Key.ofUtf8("snapshot"), VALUE, new Lease(1, 1000)));
+  }
+
   private static Change createChange(String key, long commitTs, @Nullable Lease lease) {
     return new Change(Key.ofUtf8(key), commitTs, VALUE, lease);
   }
@@ -234,12 +258,16 @@ class LeaseAndVersionRestoreTest {
 
   @CanIgnoreReturnValue
   private BatchRestore.Result runRestore() {
+    return runRestore(backup.getStore(), TestBackup.LAYOUT);
+  }
+
+  private BatchRestore.Result runRestore(ObjectStore store, BackupLayout layout) {
     String url = "file:///backup";
     var restore =
         new BatchRestore(target, time, url, SortResources.forProcess(), bumpsVersion, _ -> {});
     return RecoveryPoint.readTarget(
-        backup.getStore(),
-        new BackupLocation(url, TestBackup.LAYOUT, null),
+        store,
+        new BackupLocation(url, layout, null),
         restore.selectTime(),
         ranges,
         restore::runRestore);
