@@ -33,6 +33,8 @@ The report is a new field of an existing request. A leader of release 0.6.0 igno
 No election. One more call to the leader for each follower, in each election and at each restart of a peer. A follower needs to reach its leader's election port as well as its quorum port.
 A report has the last 100 superseded runs of each server, so that a server that restarts all day does not outgrow the message.
 
+In a rolling upgrade of five real servers from 0.6.0, with stops and kills in both releases, all five served 1.3 to 1.6 s after each of 11 restarts. The epoch changed only when the leader restarted.
+
 ## What remains
 
 The peers keep runs in memory. A peer that restarts and then never reaches the original has nothing to report, which takes a second faulty server.

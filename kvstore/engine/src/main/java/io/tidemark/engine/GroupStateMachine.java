@@ -2,7 +2,6 @@ package io.tidemark.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -29,7 +28,6 @@ import io.tidemark.engine.move.MoveCommandIterator;
 import io.tidemark.engine.move.OutgoingMoves;
 import io.tidemark.engine.move.PageLimits;
 import io.tidemark.engine.mvcc.ExpiringRows;
-import io.tidemark.engine.mvcc.Version;
 import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.CommandBatch;
 import io.tidemark.engine.proto.CommandResult;
@@ -48,7 +46,6 @@ import io.tidemark.engine.storage.PreparedRead;
 import io.tidemark.engine.storage.Storage;
 import io.tidemark.engine.storage.StorageReadView;
 import io.tidemark.engine.storage.Table;
-import io.tidemark.engine.transaction.Lock;
 import io.tidemark.engine.transaction.LockTable;
 import io.tidemark.engine.transaction.LockedTransaction;
 import io.tidemark.engine.transaction.OutcomeStore;
@@ -67,7 +64,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -318,14 +314,9 @@ public final class GroupStateMachine implements AutoCloseable {
     return readState(state -> state.incomingMoves.listIncompleteImports());
   }
 
-  /**
-   * Reads the latest versions and the locks in {@code ranges}, also of released regions, and
-   * returns their count.
-   */
-  @CanIgnoreReturnValue
-  public long forEachRow(
-      KeyRanges ranges, BiConsumer<Key, Version> versionConsumer, Consumer<Lock> lockConsumer) {
-    return readInBulk(state -> state.data.prepareRowRead(ranges, versionConsumer, lockConsumer));
+  /** Counts the latest versions in {@code ranges}, also in fenced or released regions. */
+  public long countRows(KeyRanges ranges) {
+    return readInBulk(state -> state.data.prepareRowCount(ranges));
   }
 
   /** Returns the highest group ID to which a move has begun under protocol version 3, or 0. */

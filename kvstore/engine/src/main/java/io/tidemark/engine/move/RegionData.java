@@ -10,7 +10,6 @@ import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.engine.changelog.Changelog;
 import io.tidemark.engine.changelog.ChangelogIterator;
 import io.tidemark.engine.mvcc.ExpiringRows;
-import io.tidemark.engine.mvcc.Version;
 import io.tidemark.engine.mvcc.VersionStore;
 import io.tidemark.engine.proto.ChangelogRecord;
 import io.tidemark.engine.proto.LockState;
@@ -30,8 +29,6 @@ import io.tidemark.engine.transaction.OutcomeStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /** Everything that a group stores about a key range, as rows that a move can copy. */
 public final class RegionData {
@@ -75,20 +72,15 @@ public final class RegionData {
     };
   }
 
-  /** Prepares to read the latest versions in {@code ranges}, and then their locks. Counts both. */
-  public PreparedRead<Long> prepareRowRead(
-      KeyRanges ranges, BiConsumer<Key, Version> versionConsumer, Consumer<Lock> lockConsumer) {
-    List<Lock> rangeLocks =
-        ranges.ranges().stream().flatMap(range -> locks.findLocks(range).stream()).toList();
+  /** Prepares to count the latest versions in {@code ranges}. */
+  public PreparedRead<Long> prepareRowCount(KeyRanges ranges) {
     return snapshot -> {
-      long rowCount = rangeLocks.size();
+      long rowCount = 0;
       try (RowIterator rows = snapshot.openIterator(Table.LATEST, ranges.ranges())) {
         while (rows.advanceRow()) {
-          versionConsumer.accept(rows.getKey(), VersionStore.decodeLatest(rows.getValue()));
           rowCount++;
         }
       }
-      rangeLocks.forEach(lockConsumer);
       return rowCount;
     };
   }

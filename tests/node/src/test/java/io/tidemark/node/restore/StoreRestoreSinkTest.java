@@ -75,8 +75,7 @@ class StoreRestoreSinkTest {
         .ignoreExceptions()
         .until(() -> groups.getGroup(group).getReplica().getStatus().appliedIndex() >= index);
 
-    long rowCount =
-        groups.getGroup(group).getStore().forEachRow(KeyRanges.of(range), (_, _) -> {}, _ -> {});
+    long rowCount = groups.getGroup(group).getStore().countRows(KeyRanges.of(range));
     assertThatThrownBy(() -> assertThat(rowCount).as("restored rows in the reserve").isZero())
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("but was: 1L");
