@@ -2,14 +2,12 @@ package io.tidemark.agent;
 
 import io.tidemark.agent.upload.RelayPeers;
 import io.tidemark.api.IncarnationId;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.runtime.config.BackupConfig;
 import io.tidemark.storage.ObjectStore;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * What an agent needs from the process that hosts it.
@@ -19,7 +17,6 @@ import java.util.function.Supplier;
  * @param maxObjectBytes the approximate size at which a segment or snapshot file is sealed; one
  *     task uses a small multiple of it in heap
  * @param totalObjectBytes the limit for the sum of those sizes over all tasks
- * @param activeVersion returns the cluster's protocol version without I/O
  * @param taskFailer records in the registry that an incarnation has failed, and why
  */
 public record AgentEnvironment(
@@ -30,6 +27,5 @@ public record AgentEnvironment(
     Function<String, ObjectStore> storeFactory,
     int maxObjectBytes,
     long totalObjectBytes,
-    Supplier<ProtocolVersion> activeVersion,
     BiConsumer<IncarnationId, String> taskFailer,
     RelayPeers relayPeers) {}

@@ -118,7 +118,6 @@ public final class BackupAgent implements AutoCloseable {
             ObjectStores::open,
             MAX_OBJECT_BYTES,
             Runtime.getRuntime().maxMemory() / HEAP_TO_OBJECT_SIZE_RATIO,
-            registry::getActiveVersion,
             registry::failTask,
             new RelayPeers(
                 nodes, node -> context.getChannelPool().getChannel(node.name(), node.address())));

@@ -22,7 +22,6 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.FlushReport;
@@ -121,7 +120,6 @@ class BackupAgentTest {
             _ -> createInterceptedStore(),
             MAX_OBJECT_BYTES,
             TOTAL_OBJECT_BYTES,
-            () -> ProtocolVersion.LATEST,
             (_, reason) -> failureReasons.add(reason),
             new RelayPeers(List::of, _ -> channel));
     agent = new BackupAgent(environment, registry::get);

@@ -7,7 +7,6 @@ import com.github.luben.zstd.util.Native;
 import io.tidemark.agent.upload.RelayPeers;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.registry.task.RegistryState;
 import io.tidemark.registry.task.TaskSpec;
@@ -62,7 +61,6 @@ class EncoderWarmUpTest {
             ObjectStores::open,
             1000,
             1000,
-            () -> ProtocolVersion.LATEST,
             (_, _) -> {},
             new RelayPeers(
                 List::of,

@@ -10,7 +10,6 @@ import io.tidemark.agent.upload.RelayPeers;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.AcknowledgeUploadsResponse;
 import io.tidemark.api.proto.UploadFeedback;
@@ -53,7 +52,6 @@ class OwnerFeedbackTest {
               _ -> createStore(),
               /* maxObjectBytes= */ 1,
               /* totalObjectBytes= */ 1,
-              () -> ProtocolVersion.LATEST,
               (_, _) -> {},
               new RelayPeers(
                   List::of,
