@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
@@ -77,6 +78,7 @@ final class ObjectGarbageCollector {
         expired.stream().filter(Retirement::hasDirectory).map(this::getRetiredDirectory).toList();
 
     directories.forEach(replacements::checkReplacements);
+    checkStillUnused(directories);
     // Snapshots and manifests go first, so that a repair of the window finds no partial directory.
     Usage manifests =
         Usage.sumAll(
@@ -100,6 +102,19 @@ final class ObjectGarbageCollector {
             .filter(
                 object ->
                     backup.layout().isSnapshotObjectName(snapshot.getSnapshotTs(), object.name())));
+  }
+
+  /** Reading a replacement can take hours, and a rebuilt window names whatever still exists. */
+  private void checkStillUnused(List<StoredDirectory> directories) {
+    if (directories.isEmpty()) {
+      return;
+    }
+    List<String> namedDirectories =
+        StoredDirectory.listNamedDirectories(BackupWrites.reopenBackup(backup).window());
+    if (directories.stream().map(StoredDirectory::name).anyMatch(namedDirectories::contains)) {
+      throw new UnavailableException(
+          backup.layout().getWindowName() + " was rebuilt during a deletion");
+    }
   }
 
   private StoredDirectory getRetiredDirectory(Retirement retirement) {

@@ -1,9 +1,11 @@
 package io.tidemark.compactor;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.Descendants;
@@ -16,6 +18,7 @@ import io.tidemark.storage.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Replaces a window object that is missing, damaged or outdated with a {@link WindowRepair}. */
 public final class WindowRepairer {
@@ -115,16 +118,23 @@ public final class WindowRepairer {
     checkOmissions(plan);
     Backup backup = plan.repair().backup();
     Window.Builder window = backup.window().toBuilder();
-    findRetentionMillis(backup).ifPresent(window::setRetentionMillis);
+    Backup previous = openPrevious(backup);
+    // No manifest has the retention, or says which logs still have their segments.
+    Retentions.findAuthenticatedMillis(previous).ifPresent(window::setRetentionMillis);
+    Set<Long> logEndTimes =
+        Set.copyOf(Lists.transform(window.getCompactedLogsList(), CompactedLogEntry::getUntilTs));
+    previous.window().getRetirementsList().stream()
+        .filter(retirement -> logEndTimes.contains(retirement.getSegmentsUntilTs()))
+        .forEach(window::addRetirements);
     BackupWrites.writeWindow(backup, window.build(), plan.etag());
   }
 
-  /** No manifest has the retention, so it survives only if the stored window is authentic. */
-  private static Optional<Long> findRetentionMillis(Backup rebuilt) {
+  /** Returns {@code rebuilt} itself if the stored window is unreadable. */
+  private static Backup openPrevious(Backup rebuilt) {
     try {
-      return Retentions.findAuthenticatedMillis(BackupWrites.reopenBackup(rebuilt));
+      return BackupWrites.reopenBackup(rebuilt);
     } catch (DamagedObjectException _) {
-      return Retentions.findAuthenticatedMillis(rebuilt);
+      return rebuilt;
     }
   }
 }

@@ -33,6 +33,7 @@ import io.tidemark.storage.ObjectSummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -231,14 +232,45 @@ class EditedWindowTest extends MaintenanceFixture {
     assertAllTimesAreExact(source.openBackup());
   }
 
-  @Test
-  void segmentsInTheirGracePeriodAreStillDeleted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void segmentsInTheirGracePeriodAreStillDeleted(boolean isRepaired) {
     source.runWorkload(5, 1);
     long compactedTs = createMaintainer().compactLog(source.openBackup()).getCompactedTs();
     editSource(UnaryOperator.identity());
 
+    if (isRepaired) {
+      WindowRepairer.applyRepair(planRepair().orElseThrow());
+    }
+
     assertThat(BackupWrites.authenticateWindow(source.openBackup()).window().getRetirementsList())
         .contains(Retirement.newBuilder().setSegmentsUntilTs(compactedTs).build());
+  }
+
+  @Test
+  void snapshotThatARebuildRegainsDuringItsDeletionIsKept() {
+    String replacementName =
+        createMaintainer()
+            .truncateWindow(source.openBackup(), getTimestamp(7))
+            .window()
+            .getSnapshots(0)
+            .getManifestName();
+    var isRebuilt = new AtomicBoolean();
+    var observed =
+        new ObservedObjectStore(
+            store,
+            name -> {
+              if (name.equals(replacementName) && !isRebuilt.getAndSet(true)) {
+                editSource(UnaryOperator.identity());
+                var _ = BackupWrites.authenticateWindow(source.openBackup());
+              }
+            });
+
+    assertThatThrownBy(
+            () -> createMaintainer().collectGarbage(Backup.open(observed, source.layout, keyset)))
+        .hasMessageContaining("was rebuilt during a deletion");
+
+    assertAllTimesAreExact(source.openBackup());
   }
 
   @Test
