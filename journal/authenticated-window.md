@@ -46,6 +46,11 @@ is tagged, every manifest is decrypted once; an unreadable one is damage, for an
 The tag is a footer field that 0.6.0 ignores and drops. If every new compactor tagged what it read, each write of an elected old one would be followed by a rebuild, which restarts the grace periods:
 nothing would ever be deleted. So only the elected compactor tags, and the others build no snapshot while the window has no tag. Waiting for protocol version 4 instead would stop compaction for as long as an upgrade takes.
 
+A run with real builds of both releases had two compactors, a retention of 20 s and a snapshot every 8 s. It elected the old, the new and again the old release, and then upgraded everything.
+In each of the five states, both releases' `backup verify` and `backup check` exited 0, an export was exact, and the window spanned 21 to 26 s with four or five snapshots. The new compactor rebuilt the window nine times.
+
+A rebuild can name a directory that a collector has already decided to delete. The collector therefore reads the window again between its check of the replacements, which can take hours, and its deletes.
+
 ## Pins
 
 A pin has to survive an edit of the parent's window, the child's window and the child's checkpoint together. The child's base manifest is encrypted, names the parent, and is deleted
@@ -65,6 +70,7 @@ For the same reason only a *new* copy inherits.
 - An older tagged window can be put back. It gives up only what a key holder once gave up, but has the retention of that time. So has the value that 0.6.0 left in `keys`.
   A source's old window proves no recent checkpoint once its segments are compacted, but a copy's is extended again by the next round, unless that passes `--retention`.
 - Two locations with one URL can exchange their windows. A new encrypted copy at its source's URL is refused; an existing one continues.
+- An untagged window that names a damaged manifest stops maintenance until `backup repair`, which leaves a gap in place of that log.
 - Between a child's creation and its first manifest, removing the parent's tag and pin and editing the child's checkpoint hides that child.
 
 **Tests.** `EditedWindowTest`, `EditedChildTest`, `EditedRetentionTest`, `ChildRetentionTest` and `WindowUpgradeTest`.

@@ -30,4 +30,4 @@ What release 0.5.0 has truncated and not yet deleted is reported as damage until
 An edit can still hide times from readers, shorten a grace period, or release a child's pin, so that an operator's `backup delete` or `truncate` of the parent is not refused.
 False logs can make a stalled task expire by the compactor's clock, instead of counting from its last log. An earlier sealed time can be put back, also that of a copy's source, but it gives up only what a key holder once gave up.
 
-**Test.** `EditedWindowTest`.
+**Test.** `EditedWindowTest`. [A tag over the whole window](authenticated-window.md) has replaced this seal.
