@@ -5,6 +5,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
@@ -102,7 +103,8 @@ final class ClusterLocks {
   private static boolean mayBelongToCluster(
       BackupCatalog catalog, BackupLayout layout, String clusterId) {
     try {
-      return catalog.readCheckpoint(layout).task().clusterId().equals(clusterId);
+      TaskDescriptor task = catalog.readCheckpoint(layout).task();
+      return task.isRebuilt() || task.clusterId().equals(clusterId);
     } catch (DamagedBackupException _) {
       return true;
     }
