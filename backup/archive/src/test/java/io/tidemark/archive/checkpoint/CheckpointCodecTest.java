@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -110,6 +112,22 @@ class CheckpointCodecTest {
             CheckpointCodec.decodeCheckpoint(
                 "name", encodeModified(fields -> fields.remove("rebuilt"))))
         .isEqualTo(published);
+  }
+
+  @Test
+  void readsTheFixturesOfRelease070() throws IOException {
+    CheckpointMirror.Content mirror = decodeFixture("synchronous-mirror.json");
+    CheckpointMirror.Content closed = decodeFixture("lost-cluster.json");
+
+    assertThat(mirror.isSynchronous()).isTrue();
+    assertThat(mirror.checkpoint().findCheckpointTs()).hasValue(471744810382786560L);
+    assertThat(closed.isSynchronous()).isFalse();
+    assertThat(closed.checkpoint().lifecycle().endCause()).hasValue(EndCause.LOST_CLUSTER);
+  }
+
+  private static CheckpointMirror.Content decodeFixture(String name) throws IOException {
+    return CheckpointCodec.decodeMirror(
+        name, Resources.toByteArray(Resources.getResource("fixtures/checkpoints/" + name)));
   }
 
   private Checkpoint closeAsLost() {
