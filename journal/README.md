@@ -46,6 +46,32 @@ The other entries follow by topic.
 - [The end of a restore, and which command resumes it](restore-end.md)
 - [Limits and warnings that hid an unsafe default](unsafe-defaults.md)
 
+## Removing the causes of wrong answers
+
+- [Only the previous release is a supported peer](minimum-peer-release.md)
+- [The whole window of an encrypted backup is authenticated](authenticated-window.md)
+- [Retention keeps two more compaction intervals](retention-keeps-two-intervals.md)
+- [A retention that expires restorable times needs `--yes`](confirm-shorter-retention.md)
+- [The checkpoint's mirror stays, but only where storage ignores a condition](checkpoint-mirror.md)
+- [`backup close` takes the operator's statement](close-statement.md)
+- [A retired key stays retired for the task name](retired-keys.md)
+- [The compactor finds locked backups in storage](locks-of-removed-tasks.md)
+- [Six differences from S3's documentation](s3-documentation.md)
+- [Healthy means restorable](healthy-means-restorable.md)
+- [A late commit hid the loss of its own prewrite](late-commit-after-lost-prewrite.md)
+- [A cluster that gives up a group becomes read-only](read-only-after-giving-up-a-group.md)
+- [The nodes end a rollback whose command has died](abandoned-rollback.md)
+- [A rollback ends after a group has lost its steps](rollback-after-lost-entries.md)
+- [One URL of etcd stands for one cluster](etcd-endpoint-identity.md)
+- [A marker key identifies etcd's history](etcd-marker.md)
+- [A second clock confirms the times of an etcd backup](etcd-clock-confirmation.md)
+- [Leases are an annotation of a record, and a restore writes leased keys last](etcd-leases.md)
+- [A restore raises the revision of an empty etcd before it writes a row](etcd-restore-revision.md)
+- [A scan that timed out on a lock blamed placement](bug-timeout-blames-placement-for-a-lock.md)
+- [Timestamps went back without a clock step](bug-timestamp-bound-after-pause.md)
+- [One of five metadata servers stayed in its quorum after its address had moved](bug-moved-address-of-five-servers.md)
+- [One command as root, or a noexec temporary directory, made a backup unreadable](bug-root-and-noexec.md)
+
 ## Testing
 
 - [Testing release 0.5.0 and the fixes of 0.6.0](audit-0.6.0.md)
@@ -111,6 +137,7 @@ The other entries follow by topic.
 - [Continuing a backup after a restore](continued-backup.md)
 - [A second copy, and Object Lock](second-copy.md)
 - [Backing up a store without timestamps: etcd](other-stores.md)
+- [One incremental reader of the log](incremental-reader.md)
 
 ## Cost of a write
 
@@ -144,12 +171,15 @@ The other entries follow by topic.
 ## Code
 
 - [Choosing the libraries](dependencies.md)
+- [One module for each storage back end](storage-back-ends.md)
+- [One class updates all state in the bucket](state-object.md)
+- [One request and one state machine for restore and rollback](operation-machine.md)
 - [Reading the code against its libraries](library-review.md)
 - [Code structure: what is shared, and what is not](code-structure.md)
 
 ## Bugs
 
-Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or why it is open.
+Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or why it stayed open in 0.6.0. The [later fixes](#removing-the-causes-of-wrong-answers) end most of those.
 
 - [300 nodes on one machine exceed the lag of 30 s](bug-saturated-machine-exceeds-lag.md)
 - [A backlog of over 4,096 segments was uploaded again and again](bug-large-backlog-uploaded-repeatedly.md)
