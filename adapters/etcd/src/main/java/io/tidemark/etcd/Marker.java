@@ -76,7 +76,7 @@ record Marker(long revision, ByteString value) {
   void checkEqual(Marker actual) {
     if (!equals(actual)) {
       throw new HistoryUnavailableException(
-          "revision %d of etcd lacks the marker that the backup wrote there: etcd was restored from a snapshot, or has returned with an old disk"
+          "revision %d of etcd lacks the marker that the backup wrote there: etcd was replaced or restored from a snapshot, or has returned with an old disk"
               .formatted(revision));
     }
   }
