@@ -174,7 +174,7 @@ class StoragePolicyIT {
   @CsvSource({
     "reader, checkpoint.json window log/a.segment",
     "node, checkpoint.json window maintenance.json verification.json keys snapshot/1/manifest compacted/1-2-a/a.compacted",
-    "coordinator, window maintenance.json verification.json log/a.segment snapshot/1/data/a.snapshot compacted/1-2-a/manifest",
+    "coordinator, maintenance.json verification.json log/a.segment snapshot/1/data/a.snapshot compacted/1-2-a/manifest",
     "compactor, checkpoint.json keys log/a.segment"
   })
   void roleCannotWriteTheObjectsOfOthersOrDeleteHistory(String role, String unwritableNames)
@@ -204,7 +204,8 @@ class StoragePolicyIT {
           List.of(
               other.getSnapshotPartDirectory(1) + "a",
               other.generateManifestPageName(1),
-              other.generateManifestName(1))) {
+              other.generateManifestName(1),
+              other.getWindowName())) {
         client.putObject(put -> put.bucket("tidemark").key("backup/" + name), RequestBody.empty());
         assertThat(store.containsObject(name)).as(name).isTrue();
       }
