@@ -181,19 +181,21 @@ public final class OperationRunner {
       throw new UnavailableException(
           e.getMessage() + "; run the command again to resume it, or with --abort to clear it", e);
     } catch (TidemarkException | UncheckedIOException e) {
-      Phase phase = Phase.UNRECORDED;
+      boolean isAbortedByAnother = false;
       try {
         if (!Deadlines.isInterrupt(e) && operation.shouldAbortAfter(e)) {
-          phase = operation.readProgress().phase();
-          if (abortOperation(operation) && phase == Phase.STAGING) {
+          Phase phase = operation.readProgress().phase();
+          boolean isAborted = abortOperation(operation);
+          isAbortedByAnother = isAborted && phase == Phase.ABORTING;
+          if (isAborted && phase == Phase.STAGING) {
             abortListener.run();
           }
         }
       } catch (TidemarkException abortFailure) {
         logger.warn("Cannot abort operation {}: {}", operation.getId(), abortFailure.getMessage());
       }
-      if (phase == Phase.ABORTING) {
-        throw operation.createFailure(Outcome.UNKNOWN);
+      if (isAbortedByAnother) {
+        throw operation.createFailure(Outcome.ABORTED);
       }
       throw e;
     }
