@@ -37,6 +37,8 @@ need no right to the audit log. After an abort, the repetition begins a new roll
 
 ## Costs and limits
 
+In one run each on a loaded machine, the range took writes again 30.2 s after `SIGKILL`, and 29.8 s after `SIGSTOP`. The woken command exited 1 and wrote nothing.
+
 - A command that is suspended for over 30 s before its commit loses its staging.
 - An abort tells every group, so that none accepts a late fence. While any group has no leader, an unprepared rollback may stay.
 - A killed restore stays. Its ranges were empty, and an abort could discard hours of loading.

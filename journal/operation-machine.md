@@ -36,11 +36,16 @@ Four planted bugs in the machine were each caught within 700 seeds.
 
 ## Costs, and a wrong guess
 
-The review that proposed this expected to save 400 lines. The source grew instead, by about 850 lines. The two drivers fell from 1,023 lines to 643, but they
+The review that proposed this expected to save 400 lines. The source grew instead, by 825 lines. The two drivers fell from 1,023 lines to 633, but they
 had shared a protocol and almost no code: each action still has two implementations, and the machine, its interface and the loop come on top. About 250 of the new lines
 are the two features that came with it.
 
-A rollback reads its groups four more times, of which three fall into the read-only period, and an abort calls every group twice.
+A rollback reads its groups four more times, three of them in the read-only period, and an abort calls every group twice. The added time was not measured.
+
+## Upgrade
+
+Commands of 0.6.0 were killed, and left rollbacks in the phases `staging` and `committing`, and restores that had reserved their ranges. The new commands
+resumed and aborted rollbacks on servers of 0.6.0. After the upgrade, commands or nodes finished and aborted both kinds. A command of 0.6.0 resumed a rollback that the new one had begun.
 
 ## Limits
 

@@ -12,7 +12,9 @@ If two disks of a group revert while a rollback commits, the result depends on h
 | Its fence, after the first group's prepare | Stayed prepared in the others, which stalled their tasks | The same |
 | The deciding commit step | Could commit at two timestamps | The same |
 
-The stuck prepare was reproduced with real disks. The other rows come from reading the code, and the simulation reaches them.
+The stuck prepare was found with real disks. The other rows come from reading the code. The fix is tested in the simulation, which truncates a group's
+log, and on real groups that a test puts into those states. Three tries with reverted disks did not reach it: the nodes stayed unhealthy, and where
+that was examined, the group waited to rejoin and the ranges stayed read-only.
 
 ## Detection
 
