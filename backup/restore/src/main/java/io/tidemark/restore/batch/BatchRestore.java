@@ -279,7 +279,7 @@ public final class BatchRestore {
   private boolean isRestorable(Key key) {
     boolean isReserved = target.getReservedRanges().contains(key);
     if (isReserved) {
-      logger.warn("Omitting key '{}': the source held an unfinished restore at that time", key);
+      logger.warn("Omitting key '{}': the target reserves it for the backup", key);
     }
     return !isReserved;
   }
