@@ -33,7 +33,7 @@ The statement is a bucket tag:
 | An environment variable | It outlives a change of `AWS_ENDPOINT_URL` in the same shell. Bound to one endpoint, it fails behind a proxy. Coordinators need a restart. |
 | An object in the bucket | A copy of the bucket takes it to other storage. |
 
-The first version read only the tag of the task's bucket. That refused a second bucket on the MinIO of `cluster up`, which existing scripts create, so the tag of the bucket `tidemark` counts for its server.
+The first version read only the tag of the task's bucket. That would have refused a second bucket on the MinIO of `cluster up`, which existing scripts create, so the tag of the bucket `tidemark` counts for its server.
 
 **The owner decides about the mirror, by one probe in each term.** Where storage enforces the condition, a publish is one request instead of three. An existing mirror is emptied there, because no policy permits its deletion,
 and because the repair of 0.6.0 would trust it for ever. That waits for protocol version 4, since an owner of 0.6.0 would write it again. The probe adds a PUT to each claim, and on MinIO a deletion.
@@ -44,6 +44,10 @@ The field needs no protocol version: an owner of 0.6.0 drops it with its claim, 
 **The repair takes the later of the mirror and the log, and only the cluster can keep a task running.** The first idea was to write each removal to the mirror, and trust its state. But then a failing mirror blocks `task remove`,
 and the mirrors of 0.6.0 still have no removal. The registry records a removal before storage does, so the repair asks it. Without that answer the result is removed. A removal is still written to the mirror, without waiting for it,
 because the registry does not know of a `backup close`.
+
+## Results
+With the mirror's PUTs refused during 100 payments, the checkpoint stalled, and the repair then raised it by 33 s to all 100; after a removal, by 25 s. Beside a stale mirror that 0.6.0 had written, with `checkpoint.json` and the final copy lost,
+the repair of 0.6.0 made the removed task run, below its last checkpoint. The new one kept it removed, with all 100 payments. Each is one run. The effect on the lag was not measured.
 
 ## Costs and limits
 - A repair that names no cluster now ends a live task that 0.6.0 would have kept. The dry run says so.
