@@ -51,6 +51,13 @@ In each of the five states, both releases' `backup verify` and `backup check` ex
 
 A rebuild can name a directory that a collector has already decided to delete. The collector therefore reads the window again between its check of the replacements, which can take hours, and its deletes.
 
+A model that tested this found three errors in it:
+
+- **The collector of 0.6.0 does not read the window again.** A continued restore pinned a regained time while that collector was still reading the replacement, and the child lost its base.
+  The rebuild now records `min_pin_ts`, below which no new pin is accepted. Refusing only while the window is untagged would not do, because any command can tag it first.
+- **A hint that the rebuild dropped still counted as naming its directory,** which was then neither used nor searched. An entry now counts only if its kind and times are those of its directory's name.
+- **The killed first round of a copy leaves a snapshot that no window ever named.** The rebuild reported it as damage, or named it with a gap. An earlier snapshot now counts only if log directories lead from it to the first one.
+
 ## Pins
 
 A pin has to survive an edit of the parent's window, the child's window and the child's checkpoint together. The child's base manifest is encrypted, names the parent, and is deleted

@@ -60,7 +60,7 @@ public record StoredDirectory(String name, Kind kind, long afterTs, long untilTs
     return afterTs >= backup.checkpoint().task().startTs();
   }
 
-  private static Optional<StoredDirectory> parseName(BackupLayout layout, String name) {
+  static Optional<StoredDirectory> parseName(BackupLayout layout, String name) {
     Matcher matcher = RELATIVE_NAME.matcher(layout.toRelativeName(name));
     if (!matcher.matches()) {
       return Optional.empty();

@@ -1,6 +1,10 @@
 package io.tidemark.catalog;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Pin;
@@ -11,6 +15,7 @@ import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.catalog.ManifestSearch.Candidate;
 import io.tidemark.catalog.StoredDirectory.Kind;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -38,7 +44,8 @@ public final class UnauthenticatedWindow {
    *
    * @throws DeletedBackupException if {@code stored} says so and no snapshot is left
    */
-  static Backup createView(Backup backup, Window stored) {
+  static Backup createView(Backup backup, Window untrusted) {
+    Window stored = dropMisnamedEntries(backup.layout(), untrusted);
     if (stored.getIsDeleted()
         && backup
             .store()
@@ -48,9 +55,14 @@ public final class UnauthenticatedWindow {
       throw new DeletedBackupException(backup.layout());
     }
     Set<String> namedDirectories = Set.copyOf(StoredDirectory.listNamedDirectories(stored));
+    List<StoredDirectory> directories = StoredDirectory.listAllDirectories(backup);
+    Predicate<StoredDirectory> isDetached =
+        createDetachedFilter(directories, stored.getSnapshots(0).getSnapshotTs());
     List<StoredDirectory> unnamed =
-        StoredDirectory.listAllDirectories(backup).stream()
-            .filter(directory -> !namedDirectories.contains(directory.name()))
+        directories.stream()
+            .filter(
+                directory ->
+                    !namedDirectories.contains(directory.name()) && !isDetached.test(directory))
             .toList();
     Backup initial =
         backup.withWindow(Backup.createInitialWindow(backup.layout(), backup.checkpoint()));
@@ -60,6 +72,7 @@ public final class UnauthenticatedWindow {
     return backup.withUntrustedWindow(
         window
             .setEarliestTs(window.getSnapshots(0).getSnapshotTs())
+            .setMinPinTs(computeMinPinTs(stored, window.build()))
             .addAllRetirements(listSegmentRetirements(stored, window.getCompactedLogsList()))
             // Both only make maintenance keep more.
             .addAllPins(stored.getPinsList())
@@ -82,7 +95,7 @@ public final class UnauthenticatedWindow {
               Gatherers.mapConcurrent(
                   BackupCatalog.LISTING_CONCURRENCY, view::readCompactedManifest))
           .forEach(_ -> {});
-      checkEarlierSnapshots(view, stored);
+      checkEarlierSnapshots(view);
     } catch (DamagedObjectException e) {
       throw new DamagedObjectException(
           backup.layout().getWindowName(),
@@ -92,6 +105,71 @@ public final class UnauthenticatedWindow {
     Window.Builder window = view.window().toBuilder().clearPins().addAllPins(listPins(view));
     Retentions.findAuthenticatedMillis(view).ifPresent(window::setRetentionMillis);
     return window.build();
+  }
+
+  /**
+   * Accepts a snapshot from which no log directories, intact or not, lead to {@code firstTs}. The
+   * killed first round of a copy leaves such a snapshot, and no window has named it.
+   */
+  private static Predicate<StoredDirectory> createDetachedFilter(
+      List<StoredDirectory> directories, long firstTs) {
+    RangeSet<Long> loggedTimes = TreeRangeSet.create();
+    directories.stream()
+        .filter(directory -> directory.afterTs() < directory.untilTs())
+        .forEach(log -> loggedTimes.add(Range.openClosed(log.afterTs(), log.untilTs())));
+    return directory ->
+        directory.kind() == Kind.SNAPSHOT
+            && directory.untilTs() < firstTs
+            && !loggedTimes.encloses(Range.openClosed(directory.untilTs(), firstTs));
+  }
+
+  /** An entry whose kind or times are not those of its directory would hide that directory. */
+  private static Window dropMisnamedEntries(BackupLayout layout, Window stored) {
+    Window.Builder window = stored.toBuilder().clearSnapshots().clearCompactedLogs();
+    stored.getSnapshotsList().stream()
+        .filter(
+            entry ->
+                matchesDirectory(
+                    layout,
+                    entry.getManifestName(),
+                    Kind.SNAPSHOT,
+                    entry.getSnapshotTs(),
+                    entry.getSnapshotTs()))
+        .forEach(window::addSnapshots);
+    stored.getCompactedLogsList().stream()
+        .filter(
+            log ->
+                matchesDirectory(
+                    layout,
+                    log.getManifestName(),
+                    Kind.COMPACTED_LOG,
+                    log.getAfterTs(),
+                    log.getUntilTs()))
+        .forEach(window::addCompactedLogs);
+    if (window.getSnapshotsCount() == 0) {
+      throw new DamagedObjectException(
+          layout.getWindowName(), "names no snapshot; " + StoredWindow.REPAIR_HINT);
+    }
+    return window.build();
+  }
+
+  private static boolean matchesDirectory(
+      BackupLayout layout, String manifestName, Kind kind, long afterTs, long untilTs) {
+    String name = StoredDirectory.getDirectoryName(manifestName);
+    return StoredDirectory.parseName(layout, name)
+        .equals(Optional.of(new StoredDirectory(name, kind, afterTs, untilTs)));
+  }
+
+  /**
+   * A collector of release 0.6.0 deletes what its window has retired at any later time, so a child
+   * cannot rely on a regained snapshot. The limit lets no edit refuse the latest time.
+   */
+  private static long computeMinPinTs(Window stored, Window rebuilt) {
+    long minPinTs =
+        Math.min(
+            Math.max(stored.getMinPinTs(), stored.getSnapshots(0).getSnapshotTs()),
+            rebuilt.getSnapshotsList().getLast().getSnapshotTs());
+    return minPinTs > rebuilt.getSnapshots(0).getSnapshotTs() ? minPinTs : 0;
   }
 
   private static List<CompactedLogEntry> selectLogs(
@@ -153,23 +231,21 @@ public final class UnauthenticatedWindow {
   }
 
   /**
-   * Maintenance deletes what precedes the first snapshot. That may only be the rest of an
-   * interrupted deletion, which has removed the manifests first.
+   * Maintenance deletes what precedes the first snapshot. An interrupted deletion or upload leaves
+   * no manifest there, so an unreadable one is damage.
    */
-  private static void checkEarlierSnapshots(Backup view, Window stored) {
-    List<String> retiredNames =
-        Lists.transform(stored.getRetirementsList(), Retirement::getDirectory);
-    List<StoredDirectory> earlier =
-        StoredDirectory.listAllDirectories(view).stream()
+  private static void checkEarlierSnapshots(Backup view) {
+    List<StoredDirectory> directories = StoredDirectory.listAllDirectories(view);
+    Optional<ObjectSummary> manifest =
+        directories.stream()
             .filter(
                 directory ->
                     directory.kind() == Kind.SNAPSHOT && directory.untilTs() < view.getEarliestTs())
-            .toList();
-    for (StoredDirectory directory : StoredDirectory.selectNonEmpty(view.store(), earlier)) {
-      if (!retiredNames.contains(directory.name())
-          || directory.listManifests(view.store()).findAny().isPresent()) {
-        throw new DamagedObjectException(directory.name() + "manifest", "is missing or damaged");
-      }
+            .filter(createDetachedFilter(directories, view.getEarliestTs()).negate())
+            .flatMap(directory -> directory.listManifests(view.store()))
+            .findFirst();
+    if (manifest.isPresent()) {
+      throw new DamagedObjectException(manifest.get().name(), "is damaged");
     }
   }
 

@@ -119,6 +119,7 @@ public final class WindowRepairer {
     Backup backup = plan.repair().backup();
     Window.Builder window = backup.window().toBuilder();
     Backup previous = openPrevious(backup);
+    window.setMinPinTs(previous.window().getMinPinTs());
     // No manifest has the retention, or says which logs still have their segments.
     Retentions.findAuthenticatedMillis(previous).ifPresent(window::setRetentionMillis);
     Set<Long> logEndTimes =

@@ -26,6 +26,7 @@ import io.tidemark.catalog.Descendants;
 import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.window.BackupWrites;
+import io.tidemark.catalog.window.Pins;
 import io.tidemark.catalog.window.WindowTransitions;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.storage.ObjectStore;
@@ -69,7 +70,17 @@ class EditedWindowTest extends MaintenanceFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"no tag", "earliest time", "deleted", "retired", "unnamed", "retired last log"})
+      strings = {
+        "no tag",
+        "earliest time",
+        "deleted",
+        "retired",
+        "unnamed",
+        "retired last log",
+        "overlapping logs",
+        "misnamed snapshot",
+        "misnamed log"
+      })
   void editHidesNoTimeAndMaintenanceDeletesNone(String edit) {
     List<String> expectedNames = listLogAndBaseNames();
     editSource(
@@ -81,6 +92,17 @@ class EditedWindowTest extends MaintenanceFixture {
               case "retired" -> expireUpToSnapshot(window, 4);
               case "unnamed" ->
                   expireUpToSnapshot(window, 4).toBuilder().clearRetirements().build();
+              case "overlapping logs" -> hideRetiredLog(window);
+              case "misnamed snapshot" ->
+                  expireUpToSnapshot(window, 1).toBuilder()
+                      .addCompactedLogs(
+                          CompactedLogEntry.newBuilder()
+                              .setManifestName(window.getSnapshots(0).getManifestName()))
+                      .build();
+              case "misnamed log" ->
+                  window.toBuilder()
+                      .setCompactedLogs(1, window.getCompactedLogs(1).toBuilder().setUntilTs(0))
+                      .build();
               default -> retireLog(window, window.getCompactedLogsCount() - 1);
             });
     assertThat(planRepair().orElseThrow().defect()).isEqualTo("unauthenticated");
@@ -94,16 +116,21 @@ class EditedWindowTest extends MaintenanceFixture {
     assertAllTimesAreExact(source.openBackup());
   }
 
-  @Test
-  void entryThatHidesARetiredLogStopsMaintenanceUntilARepair() {
-    List<String> expectedNames = listLogAndBaseNames();
-    editSource(EditedWindowTest::hideRetiredLog);
+  @ParameterizedTest
+  @ValueSource(strings = {"restore", "compactor", "repair"})
+  void regainedTimeCannotBePinned(String firstWriter) {
+    editSource(window -> expireUpToSnapshot(window, 1));
+    switch (firstWriter) {
+      case "compactor" -> compactLog();
+      case "repair" -> WindowRepairer.applyRepair(planRepair().orElseThrow());
+      default -> {}
+    }
 
-    assertThatThrownBy(() -> createMaintainer().collectGarbage(source.openBackup()))
-        .hasMessageContainingAll(source.layout.getWindowName(), "backup repair");
+    assertThatThrownBy(
+            () -> Pins.addPin(source.openBackup(), IncarnationId.generate(), getTimestamp(2)))
+        .hasMessageContaining("restore without --continue-backup");
 
-    assertThat(listLogAndBaseNames()).isEqualTo(expectedNames);
-    WindowRepairer.applyRepair(planRepair().orElseThrow());
+    Pins.addPin(source.openBackup(), IncarnationId.generate(), getTimestamp(7));
     assertAllTimesAreExact(source.openBackup());
   }
 
@@ -351,6 +378,28 @@ class EditedWindowTest extends MaintenanceFixture {
             createCopier(Duration.ofDays(1)).copyBackup(store, source.layout, keyset).copy());
 
     assertThat(destination.containsObject(baseName)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildIgnoresTheSnapshotOfAKilledFirstRound(boolean hasManifest) {
+    listBaseSnapshotNames(store).stream()
+        .filter(name -> hasManifest || !name.endsWith("manifest"))
+        .forEach(name -> destination.putImmutable(name, readObject(name)));
+    long firstTs =
+        createMaintainer()
+            .truncateWindow(source.openBackup(), getTimestamp(7))
+            .window()
+            .getSnapshots(0)
+            .getSnapshotTs();
+    BackupCopier copier = createCopier(Duration.ofDays(1));
+    var _ = copier.copyBackup(store, source.layout, keyset);
+    editWindow(destination, source.layout, UnaryOperator.identity());
+
+    Backup copy = copier.copyBackup(store, source.layout, keyset).copy();
+
+    assertThat(copy.getEarliestTs()).isEqualTo(firstTs);
+    source.assertWindowIsExact(copy);
   }
 
   @Test

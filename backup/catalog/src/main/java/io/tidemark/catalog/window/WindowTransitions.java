@@ -206,7 +206,16 @@ public final class WindowTransitions {
                   Timestamps.format(pin.getRestoredTs()),
                   Timestamps.format(window.getEarliestTs())));
     }
-    return window.getPinsList().contains(pin) ? window : window.toBuilder().addPins(pin).build();
+    if (window.getPinsList().contains(pin)) {
+      return window;
+    }
+    if (pin.getRestoredTs() < window.getMinPinTs()) {
+      throw new InvalidInputException(
+          "cannot continue the backup from %s: a window that the keyset did not authenticate gave up the times before %s, and a compactor of release 0.6.0 may still delete them; restore without --continue-backup, and then start a new task"
+              .formatted(
+                  Timestamps.format(pin.getRestoredTs()), Timestamps.format(window.getMinPinTs())));
+    }
+    return window.toBuilder().addPins(pin).build();
   }
 
   public static Window removePins(Window window, List<Pin> released) {
