@@ -50,6 +50,10 @@ A target that holds only the marker of a backup counts as not empty, because a c
 The progress record has the goal until the target has reached it and is compacted. No row is written meanwhile, so a resumed restore can check again that the target is empty.
 Afterward the record has the revision that was reached. Without that, the resumption of a restore whose source was still running warned that the revision was too low.
 
+A model that tested the restore killed it during the raise, and let the source run past the stored goal. The repeated command exited with status 0 and no warning, at revision 20,046 against
+a published 25,851: it never compared a stored goal with the source. A warning would have been the smallest fix. But no row exists yet, so a resumption now takes the higher of the stored goal
+and the one that a new restore would choose, under the same limit of writes. Only a restore that has finished its raise is left with the warning.
+
 ## Wrong guesses
 
 - The first version read the revision through the lowest key, as the source does. That refused a user who may use only the restored prefix and `/tidemark/`, whom 0.6.0 accepted.

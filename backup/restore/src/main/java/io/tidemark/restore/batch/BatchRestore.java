@@ -81,7 +81,7 @@ public final class BatchRestore {
   /** Whether this attempt may write rows. Guarded by this object. */
   private boolean isTargetClaimed;
 
-  /** The version to which a new restore raises the target, or null. Guarded by this object. */
+  /** The version to which this attempt raises the target, or null. Guarded by this object. */
   private @Nullable Long plannedVersion;
 
   private StateChecksum checksum = StateChecksum.EMPTY;
@@ -174,6 +174,7 @@ public final class BatchRestore {
     long minVersion = bump.getMinVersion();
     List<String> warnings = new ArrayList<>(bump.warnings());
     Optional<Long> raisedVersion = unfinished.map(BatchProgress::raisedVersion);
+    Optional<Long> storedGoal = unfinished.map(BatchProgress::minVersion);
     if (raisedVersion.isPresent()) {
       if (raisedVersion.get() <= bump.lastSourceVersion()) {
         warnings.add(
@@ -184,10 +185,12 @@ public final class BatchRestore {
       warnings.add(
           "the target's revision is not raised above the source's, which reached %d"
               .formatted(bump.lastSourceVersion()));
-    } else if (unfinished.isEmpty() && retryCall(versioned::isEmpty)) {
-      RETRIES.retryStep("the target", () -> versioned.checkReachable(minVersion));
-      plannedVersion = minVersion;
-    } else if (unfinished.map(BatchProgress::minVersion).isEmpty()) {
+    } else if (storedGoal.isPresent() || (unfinished.isEmpty() && retryCall(versioned::isEmpty))) {
+      // The source may have passed the stored goal, under which no row has been written.
+      long goal = Math.max(minVersion, storedGoal.orElse(0L));
+      RETRIES.retryStep("the target", () -> versioned.checkReachable(goal));
+      plannedVersion = goal;
+    } else {
       long version = retryCall(versioned::readVersion);
       // A target that is the source itself has reached that version, and its watches continue.
       if (version < (unfinished.isEmpty() ? bump.lastSourceVersion() : minVersion)) {
@@ -306,7 +309,10 @@ public final class BatchRestore {
       return;
     }
     if (unfinished.isPresent()) {
-      replaceProgress(unfinished);
+      replaceProgress(
+          plannedVersion == null
+              ? unfinished
+              : unfinished.map(it -> it.markChecked(plannedVersion)));
       if (unfinished.get().minVersion() != null) {
         checkEmpty(point.ranges());
       }

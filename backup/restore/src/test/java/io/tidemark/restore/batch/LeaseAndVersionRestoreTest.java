@@ -134,6 +134,38 @@ class LeaseAndVersionRestoreTest {
   }
 
   @Test
+  void resumesARaiseTowardTheGoalOfTheLatestCheckpoint() {
+    failDuringTheRaise();
+    publishChanges(VersionRecords.createRecord(2_000_000, backup.issueTimestamp()));
+
+    assertThat(runRestore().warnings()).isEmpty();
+
+    assertThat(target.compactedVersion).isEqualTo(2_200_000);
+    assertThat(target.rows.values()).containsExactly(LOCK, SETTING);
+    assertThat(target.rowVersions.values()).allMatch(version -> version > 2_200_000);
+  }
+
+  @Test
+  void refusesToResumeARaiseWhoseGoalHasBecomeUnreachable() {
+    failDuringTheRaise();
+    target.maxDistance = MIN_VERSION;
+    publishChanges(VersionRecords.createRecord(2_000_000, backup.issueTimestamp()));
+
+    assertThatThrownBy(this::runRestore).hasMessage("unreachable");
+    assertThat(target.rows).isEmpty();
+
+    bumpsVersion = false;
+    assertThat(runRestore().warnings()).singleElement().asString().contains("Restart clients");
+    assertThat(target.rows.values()).containsExactly(LOCK, SETTING);
+  }
+
+  private void failDuringTheRaise() {
+    target.remainingWriteCount = 3;
+    assertThatThrownBy(this::runRestore).hasMessage("injected failure");
+    assertThat(target.compactedVersion).isStrictlyBetween(0L, LAST_VERSION);
+  }
+
+  @Test
   void keepsTheHistoryOfATargetWithOtherKeys() {
     target.rows.put(SETTING.key(), SETTING);
     ranges = KeyRanges.of(KeyRange.ofPrefix(Key.ofUtf8("a/")));
