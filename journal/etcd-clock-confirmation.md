@@ -23,7 +23,7 @@ see a clock that is still ahead, because one clock cannot show that it is wrong.
 A probe object with a listing would have worked for every back end, but nodes may not delete, and Object Lock would keep each probe.
 
 Each process reads that clock every 10 s in the background, and extrapolates it with its monotonic clock. A step of a wall clock therefore shows at the next flush without a request, and an outage of the storage stops nothing.
-A process that has never reached the storage closes no time: after a reboot, the time service and the storage are often unreachable for the same reason. With several tasks, any one storage suffices.
+A process that has never reached the storage closes no time: after a reboot, the time service and the storage are often unreachable for the same reason.
 Without a task, or with a back end that has no clock, the metadata server and the process must agree.
 
 ## Wrong guesses
@@ -31,10 +31,16 @@ Without a task, or with a back end that has no clock, the metadata server and th
 - **A stall alone is not safe.** The writes of the stall get the time of its end, so a wall time within it resolves to the state of its start. That is the original wrong answer with another cause.
   A process that refuses a time now records the closed timestamp, and the one that closes the next time adds the period to the refused times.
 - The owner copied such periods into the checkpoint once a second, which left up to a second in which the published times lacked them. Each publish now carries them.
+- **With several tasks, one storage does not suffice.** The first version took a time that any storage confirmed. A model that tested it added a task with a local directory beside one in S3, and set the machine 15 s ahead.
+  The directory's clock is the machine's, so it confirmed the wrong time, and the task in S3 resolved a wall time to a state without the 142 writes of its last 15 s. A majority fails in the same way, and
+  ignoring directories would miss a MinIO on that machine. So every storage that has answered must agree.
+
+  A storage that has not answered since the process started is harder. Waiting for all would let one lost bucket and a restart stall every task until etcd compacts its history. So a service that has answered
+  stands in for it, and a directory does not.
 
 ## Cost
 
-One request every 10 s for each task, sidecar and coordinator. One more read of the metadata servers for each closed time and for each publish. A wrong clock of the storage alone stalls the task, also on several machines.
+One request every 10 s for each task, sidecar and coordinator. One more read of the metadata servers for each closed time and for each publish. A wrong clock of the storage alone stalls every task of the cluster, also on several machines.
 `backup start` now prints the blocker every 15 s, because it would otherwise wait for an hour in silence.
 
 ## Remaining

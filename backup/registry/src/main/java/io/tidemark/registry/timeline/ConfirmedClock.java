@@ -7,6 +7,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.registry.task.RegistryState;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskSpec;
+import io.tidemark.registry.timeline.ClockComparison.StorageTime;
 import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,6 +29,26 @@ final class ConfirmedClock implements InstantSource {
   static final class DisagreementException extends UnavailableException {
     DisagreementException(String message) {
       super(message);
+    }
+  }
+
+  /** The clock of the storage of one task. */
+  record TaskClock(TaskSpec spec, StorageClock clock) {
+    boolean isDirectory() {
+      return spec.storageUrl().startsWith("file:");
+    }
+
+    Optional<StorageTime> findTime(long startNanos, long endNanos) {
+      return clock.findTime(startNanos, endNanos).map(time -> new StorageTime(spec.name(), time));
+    }
+
+    Optional<String> findFailure() {
+      return clock
+          .findFailure()
+          .map(
+              cause ->
+                  "cannot read the storage's clock of task %s, which must confirm the backup's: %s"
+                      .formatted(spec.name(), cause));
     }
   }
 
@@ -59,7 +80,8 @@ final class ConfirmedClock implements InstantSource {
 
   /**
    * @throws DisagreementException if the clocks disagree
-   * @throws UnavailableException if no storage has answered since this process started
+   * @throws UnavailableException if a storage has not answered since this process started, and no
+   *     other stands in for it
    */
   @Override
   public Instant instant() {
@@ -83,50 +105,59 @@ final class ConfirmedClock implements InstantSource {
   }
 
   /** Starts the reads that are due, and returns the clock of each live task's storage. */
-  List<StorageClock> refreshStorageClocks() {
+  List<TaskClock> refreshStorageClocks() {
     RegistryState state = registry.get();
     storageClocks.keySet().retainAll(state.listLiveIncarnations());
-    List<StorageClock> clocks = state.listLiveTasks().stream().map(this::getStorageClock).toList();
-    for (StorageClock clock : clocks) {
+    List<TaskClock> clocks = state.listLiveTasks().stream().map(this::getTaskClock).toList();
+    for (TaskClock task : clocks) {
+      StorageClock clock = task.clock();
       var _ = clock.startRead(clock.findFailure().isEmpty() ? READ_INTERVAL : RETRY_INTERVAL);
     }
     return clocks;
   }
 
-  private StorageClock getStorageClock(TaskRecord task) {
-    return storageClocks.computeIfAbsent(
-        task.getIncarnation(), _ -> clockFactory.apply(task.spec()));
+  private TaskClock getTaskClock(TaskRecord task) {
+    return new TaskClock(
+        task.spec(),
+        storageClocks.computeIfAbsent(task.getIncarnation(), _ -> clockFactory.apply(task.spec())));
   }
 
   /** Reads the storages again before it reports that no time is confirmed. */
   private ClockComparison compareClocks() {
-    List<StorageClock> clocks = refreshStorageClocks();
+    List<TaskClock> clocks = refreshStorageClocks();
     // The failures are read first, so that a read which ends meanwhile is not taken for no clock.
-    Optional<String> failure = findFailure(clocks);
-    ClockComparison comparison = readClocks(clocks);
-    if (comparison.findConfirmedTime().isPresent()
-        && (failure.isEmpty() || !comparison.storageTimes().isEmpty())) {
-      return comparison;
+    if (findBlockingFailure(clocks).isEmpty()) {
+      ClockComparison comparison = readClocks(clocks);
+      if (comparison.findConfirmedTime().isPresent()) {
+        return comparison;
+      }
     }
     Deadline deadline = Deadlines.createDeadline(RETRY_INTERVAL);
     for (Future<Boolean> read :
-        clocks.stream().map(clock -> clock.startRead(RETRY_INTERVAL)).toList()) {
+        clocks.stream().map(task -> task.clock().startRead(RETRY_INTERVAL)).toList()) {
       var _ = Deadlines.awaitResult(read, deadline);
     }
-    failure = findFailure(clocks);
-    comparison = readClocks(clocks);
-    if (failure.isPresent() && comparison.storageTimes().isEmpty()) {
-      throw new UnavailableException(
-          "cannot read the storage's clock, which must confirm the backup's: " + failure.get());
+    Optional<String> failure = findBlockingFailure(clocks);
+    if (failure.isPresent()) {
+      throw new UnavailableException(failure.get());
     }
-    return comparison;
+    return readClocks(clocks);
   }
 
-  private static Optional<String> findFailure(List<StorageClock> clocks) {
-    return clocks.stream().flatMap(clock -> clock.findFailure().stream()).findFirst();
+  /**
+   * Describes a storage that has not answered, unless the clock of a service stands in for it. That
+   * of a directory cannot, because it is usually this machine's.
+   */
+  private Optional<String> findBlockingFailure(List<TaskClock> clocks) {
+    long nowNanos = ticker.read();
+    if (clocks.stream()
+        .anyMatch(task -> !task.isDirectory() && task.findTime(nowNanos, nowNanos).isPresent())) {
+      return Optional.empty();
+    }
+    return clocks.stream().flatMap(task -> task.findFailure().stream()).findFirst();
   }
 
-  private ClockComparison readClocks(List<StorageClock> clocks) {
+  private ClockComparison readClocks(List<TaskClock> clocks) {
     long startNanos = ticker.read();
     Instant metadataTime = metadataClock.instant();
     Instant localTime = localClock.instant();
@@ -134,6 +165,6 @@ final class ConfirmedClock implements InstantSource {
     return new ClockComparison(
         metadataTime,
         new TimeBounds(localTime.minusNanos(endNanos - startNanos), localTime),
-        clocks.stream().flatMap(clock -> clock.findTime(startNanos, endNanos).stream()).toList());
+        clocks.stream().flatMap(task -> task.findTime(startNanos, endNanos).stream()).toList());
   }
 }

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source commits version N at second N, and one machine's clock is wrong. */
 class WrongClockTest {
@@ -44,15 +45,11 @@ class WrongClockTest {
   }
 
   private static final Instant START = Instant.parse("2027-01-01T00:00:00.7Z");
+  private static final String STORAGE_URL = "s3://bucket/prefix";
+  private static final String LOCAL_DIRECTORY_URL = "file:///backup";
+  private static final String LOCAL_SERVICE_URL = "s3://local/prefix";
   private static final RegistryState ONE_TASK =
-      RegistryState.EMPTY.registerTask(
-          new TaskSpec(
-              new TaskName("task"),
-              IncarnationId.generate(),
-              "s3://bucket/prefix",
-              Timestamps.fromInstant(START),
-              KeyRanges.ALL,
-              TaskSpec.DEFAULT_FLUSH_INTERVAL));
+      RegistryState.EMPTY.registerTask(createSpec("task", STORAGE_URL));
 
   private final AtomicLong second = new AtomicLong();
 
@@ -63,6 +60,7 @@ class WrongClockTest {
   private volatile long offsetSeconds;
   private volatile boolean hasStorageClock = true;
   private volatile boolean isStorageReachable = true;
+  private volatile RegistryState registry = ONE_TASK;
   private int stalledSecondCount;
 
   @BeforeEach
@@ -116,17 +114,41 @@ class WrongClockTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {LOCAL_DIRECTORY_URL, LOCAL_SERVICE_URL})
+  void stallsAlthoughTheStorageOfAnotherTaskSharesTheWrongClock(String url) {
+    registry = ONE_TASK.registerTask(createSpec("local", url));
+
+    resolvesEveryWallTimeExactlyOrRefusesIt(Machine.METADATA_AND_SIDECAR, 16, false, true, true);
+
+    offsetSeconds = 16;
+    assertThatThrownBy(timeline::advanceTimeline).hasMessageContaining("the storage of task task");
+  }
+
+  @ParameterizedTest
+  @CsvSource({LOCAL_DIRECTORY_URL + ",5", LOCAL_SERVICE_URL + ",0"})
+  void letsOnlyAServiceStandInForAStorageThatHasNotAnswered(String url, int expectedStallSeconds) {
+    registry = ONE_TASK.registerTask(createSpec("local", url));
+    isStorageReachable = false;
+    restartProcess();
+
+    runSeconds(5);
+
+    assertThat(stalledSecondCount).isEqualTo(expectedStallSeconds);
+  }
+
   @Test
   void namesTheWrongClock() {
     assertThat(timeline.readClockWarning()).isEmpty();
     offsetSeconds = 60;
     assertThat(timeline.readClockWarning().orElseThrow())
         .matches(
-            ".*metadata server is 60.\\d s ahead of that of the storage, and .* this process.*");
+            ".*metadata server is 60.\\d s ahead of that of the storage of task task, and .* this process.*");
 
     wrongMachine = Machine.METADATA_AND_SIDECAR;
     assertThatThrownBy(timeline::advanceTimeline)
-        .hasMessageMatching(".*metadata server is 60.\\d s ahead of that of the storage; .*");
+        .hasMessageMatching(
+            ".*metadata server is 60.\\d s ahead of that of the storage of task task; .*");
   }
 
   @Test
@@ -156,6 +178,16 @@ class WrongClockTest {
     assertThat(timeline.readClosedTs()).isGreaterThan(closedTs);
   }
 
+  private static TaskSpec createSpec(String name, String storageUrl) {
+    return new TaskSpec(
+        new TaskName(name),
+        IncarnationId.generate(),
+        storageUrl,
+        Timestamps.fromInstant(START),
+        KeyRanges.ALL,
+        TaskSpec.DEFAULT_FLUSH_INTERVAL);
+  }
+
   private void runSeconds(int count) {
     for (int index = 0; index < count; index++) {
       second.incrementAndGet();
@@ -173,6 +205,9 @@ class WrongClockTest {
   }
 
   private Optional<Instant> readStorageClock(TaskSpec task) {
+    if (!task.storageUrl().equals(STORAGE_URL)) {
+      return Optional.of(readClock(Machine.SIDECAR, Machine.METADATA_AND_SIDECAR));
+    }
     if (!isStorageReachable) {
       throw new UnavailableException("cannot reach " + task.storageUrl());
     }
@@ -192,7 +227,7 @@ class WrongClockTest {
         new ConfirmedClock(
             () -> readClock(Machine.METADATA, Machine.METADATA_AND_SIDECAR),
             () -> readClock(Machine.SIDECAR, Machine.METADATA_AND_SIDECAR),
-            () -> ONE_TASK,
+            () -> registry,
             task -> new StorageClock(() -> readStorageClock(task), ticker, Runnable::run),
             ticker);
     timeline = new Timeline(metadata, new CountingSource(), clock, ticker);
