@@ -45,7 +45,7 @@ One request every 10 s for each task, sidecar and coordinator. One more read of 
 
 ## Remaining
 
-A local directory on one machine has one clock. A virtual machine that is suspended stops both of its clocks, so its times can be early until the next read, for up to 10 s.
+A local directory on one machine has one clock, and so has a service on that machine, also while it stands in for another that has not answered. A virtual machine that is suspended stops both of its clocks, so its times can be early until the next read, for up to 10 s.
 
 ## Tests
 
