@@ -29,6 +29,10 @@ and the next pass.
 The pass covers only the latest time, because the whole window at 400 TB is 27,000 pages. The full structure check now runs daily
 instead of monthly.
 
+The first version left segments to compaction, which proves them in each interval. A model that tested it found the exception: nothing
+compacts the last segments of a lost cluster, and every time of its continued backup needs them until the first snapshot. The pass now lists
+those too, and proves the restored time again when that listing changes.
+
 ## Alerts
 
 The lag rule waited for 28 s plus the flush interval, then 15 s more, and only for the state `running`. A scrape, an evaluation

@@ -17,22 +17,28 @@ import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.Inventory;
 import io.tidemark.catalog.StoredDirectory;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.Shard;
+import io.tidemark.restore.verify.VerificationRequest;
+import io.tidemark.restore.verify.VerificationRequest.Depth;
 import io.tidemark.storage.ObjectSummary;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Checks that storage still has the snapshot and the compacted logs from which the latest time
- * restores. A pass costs two listings, and reads only the manifest of a directory whose listing has
- * changed. Thread-safe.
+ * Checks that storage still has the snapshot, the compacted logs and a parent's segments from which
+ * the latest time restores. A pass costs a listing of each, and reads only the manifest of a
+ * directory whose listing has changed. Thread-safe.
  */
 final class InventoryCheck {
-  private record CheckedFiles(String manifestName, KeyRanges ranges) {}
+  private record CheckedFiles(String directory, long untilTs, KeyRanges ranges) {}
 
   /** The digest of each directory's listing from before its last successful check. */
   private final Cache<CheckedFiles, HashCode> checkedDigests;
@@ -55,12 +61,14 @@ final class InventoryCheck {
     SnapshotEntry snapshot = backup.findSnapshot(timestamp);
     String snapshotDirectory = StoredDirectory.getDirectoryName(snapshot.getManifestName());
     checkIfChanged(
-        new CheckedFiles(snapshot.getManifestName(), ranges),
+        new CheckedFiles(snapshotDirectory, snapshot.getSnapshotTs(), ranges),
         computeDigests(backup.store().listObjects(snapshotDirectory), _ -> snapshotDirectory),
         () -> Inventory.checkSnapshot(backup, snapshot, ranges));
     if (backup.isInherited(snapshot)) {
-      checkTime(
-          backup.openParent(), backup.getParentLink().restoredTs(), backup.selectRanges(ranges));
+      Backup parent = backup.openParent();
+      long restoredTs = backup.getParentLink().restoredTs();
+      checkTime(parent, restoredTs, backup.selectRanges(ranges));
+      checkSegments(parent, restoredTs, backup.selectRanges(ranges));
     }
     checkLogs(
         backup,
@@ -85,14 +93,37 @@ final class InventoryCheck {
             StoredDirectory::getDirectoryName);
     for (CompactedLogEntry log : logs) {
       checkIfChanged(
-          new CheckedFiles(log.getManifestName(), ranges),
+          new CheckedFiles(
+              StoredDirectory.getDirectoryName(log.getManifestName()), log.getUntilTs(), ranges),
           digests,
           () -> Inventory.checkLog(backup, log, ranges));
     }
   }
 
+  /** Compaction proves a task's own segments, but nothing compacts those of a lost cluster. */
+  private void checkSegments(Backup parent, long restoredTs, KeyRanges ranges) {
+    if (restoredTs <= parent.getCompactedTs()) {
+      return;
+    }
+    List<CompactedLogEntry> logs = parent.window().getCompactedLogsList();
+    String startAfter =
+        logs.isEmpty() ? "" : parent.readReplayState(logs.getLast()).getLastSegment();
+    String directory = parent.layout().getLogDirectory();
+    var request =
+        new VerificationRequest(
+            OptionalLong.of(restoredTs),
+            OptionalLong.of(restoredTs),
+            ranges,
+            Depth.STRUCTURE,
+            Shard.ALL);
+    checkIfChanged(
+        new CheckedFiles(directory, restoredTs, ranges),
+        computeDigests(parent.store().listObjects(directory, startAfter), _ -> directory),
+        () -> new BackupVerifier(request, SortResources.forProcess()).verifyBackup(parent));
+  }
+
   private void checkIfChanged(CheckedFiles files, Map<String, HashCode> digests, Runnable check) {
-    HashCode digest = digests.get(StoredDirectory.getDirectoryName(files.manifestName()));
+    HashCode digest = digests.get(files.directory());
     if (digest == null || !digest.equals(checkedDigests.getIfPresent(files))) {
       check.run();
       if (digest != null) {

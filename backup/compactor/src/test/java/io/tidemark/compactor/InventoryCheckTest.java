@@ -92,6 +92,21 @@ class InventoryCheckTest extends MaintenanceFixture {
         .doesNotContainAnyElementsOf(oldNames);
   }
 
+  @Test
+  void reportsALostSegmentOfAParentThatNothingCompacts() {
+    source.runWorkload(3, 2);
+    List<String> segments = source.listNames(source.layout.getLogDirectory());
+    source = source.continueBackup(source.openBackup().getCheckpointTs());
+    source.runWorkload(2, 2);
+    var check = new InventoryCheck(INTERVAL);
+    var _ = check.checkLatestTime(source.openBackup());
+
+    overwriteObject(segments.getLast(), null);
+
+    assertThatThrownBy(() -> check.checkLatestTime(source.openBackup()))
+        .isInstanceOf(DamagedBackupException.class);
+  }
+
   private void runStep(MaintenanceStep step) {
     step.runAndReport(schedule, source::openBackup, reports, /* isEncrypted= */ false);
   }
