@@ -40,4 +40,25 @@ public record HistoryPeriod(Backup backup, long fromTs, long toTs) {
     periods.add(new HistoryPeriod(backup, startTs, toTs));
     return periods;
   }
+
+  /**
+   * Lists the periods without an end, for a reader that has already seen every write up to {@code
+   * fromTs}. This storage may be a copy that lacks the parent's last writes, so any time between a
+   * restored time and the child's start is refused.
+   */
+  public static List<HistoryPeriod> listPeriodsToResume(Backup backup, OptionalLong fromTs) {
+    List<HistoryPeriod> periods = listPeriods(backup, fromTs, Long.MAX_VALUE);
+    HistoryPeriod first = periods.getFirst();
+    if (fromTs.isPresent()
+        && fromTs.getAsLong() < first.fromTs()
+        && fromTs.getAsLong() > first.backup().getParentLink().restoredTs()) {
+      throw new InvalidInputException(
+          "incarnation %s continues from %s, so it lacks any write of its parent from then until %s; undo those writes, and start at the restored time"
+              .formatted(
+                  first.backup().layout().incarnation(),
+                  Timestamps.format(first.backup().getParentLink().restoredTs()),
+                  Timestamps.format(fromTs.getAsLong())));
+    }
+    return periods;
+  }
 }
