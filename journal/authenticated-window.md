@@ -55,6 +55,7 @@ A model that tested this found three errors in it:
 
 - **The collector of 0.6.0 does not read the window again.** A continued restore pinned a regained time while that collector was still reading the replacement, and the child lost its base.
   The rebuild now records `min_pin_ts`, below which no new pin is accepted. Refusing only while the window is untagged would not do, because any command can tag it first.
+  The first version of this fix passed its unit test and failed with real processes: it accepted a pin that the window already had, and the rebuild derives that pin from the new child's checkpoint.
 - **A hint that the rebuild dropped still counted as naming its directory,** which was then neither used nor searched. An entry now counts only if its kind and times are those of its directory's name.
 - **The killed first round of a copy leaves a snapshot that no window ever named.** The rebuild reported it as damage, or named it with a gap. An earlier snapshot now counts only if log directories lead from it to the first one.
 

@@ -126,8 +126,8 @@ class EditedWindowTest extends MaintenanceFixture {
       default -> {}
     }
 
-    assertThatThrownBy(
-            () -> Pins.addPin(source.openBackup(), IncarnationId.generate(), getTimestamp(2)))
+    // It creates the child's checkpoint before the pin, as a restore does.
+    assertThatThrownBy(() -> source.continueBackup(getTimestamp(2)))
         .hasMessageContaining("restore without --continue-backup");
 
     Pins.addPin(source.openBackup(), IncarnationId.generate(), getTimestamp(7));

@@ -206,16 +206,18 @@ public final class WindowTransitions {
                   Timestamps.format(pin.getRestoredTs()),
                   Timestamps.format(window.getEarliestTs())));
     }
-    if (window.getPinsList().contains(pin)) {
-      return window;
-    }
-    if (pin.getRestoredTs() < window.getMinPinTs()) {
+    // Also for a pin that the window has: a rebuild derives it from the child's checkpoint.
+    checkNotRegained(window, pin.getRestoredTs());
+    return window.getPinsList().contains(pin) ? window : window.toBuilder().addPins(pin).build();
+  }
+
+  /** Throws {@link InvalidInputException} if {@code restoredTs} is before {@code min_pin_ts}. */
+  public static void checkNotRegained(Window window, long restoredTs) {
+    if (restoredTs < window.getMinPinTs()) {
       throw new InvalidInputException(
-          "cannot continue the backup from %s: a window that the keyset did not authenticate gave up the times before %s, and a compactor of release 0.6.0 may still delete them; restore without --continue-backup, and then start a new task"
-              .formatted(
-                  Timestamps.format(pin.getRestoredTs()), Timestamps.format(window.getMinPinTs())));
+          "cannot continue the backup from %s: it is outside the restorable window that was stored without a valid tag, and a compactor of release 0.6.0 may still delete the times before %s; restore without --continue-backup, and then start a new task"
+              .formatted(Timestamps.format(restoredTs), Timestamps.format(window.getMinPinTs())));
     }
-    return window.toBuilder().addPins(pin).build();
   }
 
   public static Window removePins(Window window, List<Pin> released) {
