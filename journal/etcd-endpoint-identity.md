@@ -19,7 +19,7 @@ ended the timeline's history, and so failed a task whose cluster was intact. A r
 ## Decision
 
 Each connection is identified once, by a response header and `MemberList`. Two endpoints are one cluster if they have the same ID and list each other. A cluster counts only if its
-answers, or its members, are more than half of the URL's endpoints. A command without a known ID refuses any stray. A task takes the ID from its timeline, and skips strays. The check is in
+answers, or its members that the URL names, are more than half of the URL's endpoints. A command without a known ID refuses any stray. A task takes the ID from its timeline, and skips strays. The check is in
 `EtcdClient.callMember`, before and after each call, so the source and the target share it.
 
 **Another cluster ID now stalls a task instead of failing it.** With one endpoint, a replaced cluster and a load balancer that has reached a stray look the same, and only a stall can be undone.
@@ -27,6 +27,12 @@ The timeline follows the new cluster once no task is live.
 
 ## Wrong guesses
 
+- **The number of a cluster's members says nothing about the URL's endpoints.** The first version counted all members, so that one answer sufficed. A model that tested it ran `member add` on the split member,
+  which is the usual next step. That made two of three. When the real members were down for 10 s, the task moved to the stray, which had the last marker, and stayed there without a warning. Later writes of the real cluster were lost.
+
+  Ignoring learners would only postpone that. Requiring most endpoints to answer would stop a restart whose URL names two members, of which one is down. Remembering the task's members needs a stored format, and does not help a restore.
+  So a member now counts only if it answers at an endpoint or advertises one. The match of addresses, which was rejected above as a test of identity, is only additional evidence here: behind NAT or other DNS names,
+  most endpoints must answer when a process starts or the members change. A selection that finds no cluster is now also a warning, because a running process can continue with its earlier one.
 - The error for a compacted revision has no headers, so the connection counter did not see it. A stray's answer on a new connection could have failed a task. The counter now also looks at that error.
 - The first test of `--force-new-cluster` lost its majority. The split member has removed the others, and they stop when they reach it. The fork only persists if its peer port is unreachable.
 - The first version reported the last member's "connection refused" instead of the selection's reason, and queried all endpoints once for each endpoint.

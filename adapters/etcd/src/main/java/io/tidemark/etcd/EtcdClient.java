@@ -125,7 +125,12 @@ final class EtcdClient implements AutoCloseable {
 
   /** Queries every endpoint, and describes those that do not belong to this client's cluster. */
   List<String> describeStrays() {
-    return shared.selector().selectCluster(requireNonNull(clusterId.get())).describeStrays();
+    try {
+      return shared.selector().selectCluster(requireNonNull(clusterId.get())).describeStrays();
+    } catch (SelectedCluster.NoClusterException e) {
+      // This process may continue with its earlier selection, but the next one would stall.
+      return List.of(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Returns a client of only the member that answered last. The caller must not close it. */

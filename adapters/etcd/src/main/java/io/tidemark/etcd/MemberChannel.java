@@ -21,7 +21,6 @@ import io.tidemark.etcd.proto.RangeRequest;
 import io.tidemark.etcd.proto.ResponseHeader;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -107,18 +106,32 @@ final class MemberChannel implements AutoCloseable {
     ResponseHeader header =
         sendRequest(EtcdClient.SHORT_TIMEOUT, stub -> stub.range(request)).getHeader();
     long connectionNumber = getConnectionNumber();
-    Set<Long> memberIds = listMemberIds();
+    List<Member> members = listMembers();
     if (getConnectionNumber() != connectionNumber) {
       throw new UnavailableException(
           "the connection to etcd at %s changed during its identification".formatted(endpoint));
     }
     var identity =
-        new MemberIdentity(endpoint, header.getClusterId(), header.getMemberId(), memberIds);
+        new MemberIdentity(
+            endpoint,
+            header.getClusterId(),
+            header.getMemberId(),
+            members.stream().map(Member::getId).collect(toUnmodifiableSet()),
+            members.stream()
+                .filter(this::isNamedInUrl)
+                .map(Member::getId)
+                .collect(toUnmodifiableSet()));
     identified = new IdentifiedConnection(connectionNumber, identity);
     return identity;
   }
 
-  private Set<Long> listMemberIds() {
+  private boolean isNamedInUrl(Member member) {
+    return member.getClientUrlsList().stream()
+        .anyMatch(
+            clientUrl -> url.endpoints().stream().anyMatch(it -> clientUrl.endsWith("://" + it)));
+  }
+
+  private List<Member> listMembers() {
     try {
       MemberListResponse response =
           sendRequest(
@@ -127,7 +140,7 @@ final class MemberChannel implements AutoCloseable {
                   ClusterGrpc.newBlockingStub(stub.getChannel())
                       .withDeadlineAfter(EtcdClient.SHORT_TIMEOUT)
                       .memberList(MemberListRequest.getDefaultInstance()));
-      return response.getMembersList().stream().map(Member::getId).collect(toUnmodifiableSet());
+      return response.getMembersList();
     } catch (InvalidInputException e) {
       throw new InvalidInputException(
           "cannot list the members: %s; etcd 3.5.28 permits that only to the root role, so grant that role or install the latest patch release of etcd"

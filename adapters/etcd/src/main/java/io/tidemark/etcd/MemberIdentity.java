@@ -7,8 +7,14 @@ import java.util.Set;
  * What the process behind an endpoint reports about itself.
  *
  * @param memberIds the members that it lists for its cluster
+ * @param namedMemberIds those of {@code memberIds} that advertise an endpoint of the URL
  */
-record MemberIdentity(HostAndPort endpoint, long clusterId, long memberId, Set<Long> memberIds) {
+record MemberIdentity(
+    HostAndPort endpoint,
+    long clusterId,
+    long memberId,
+    Set<Long> memberIds,
+    Set<Long> namedMemberIds) {
   /** etcd's gRPC proxy forwards a member's headers, but lists only proxies, without IDs. */
   boolean isProxy() {
     return !memberIds.contains(memberId);

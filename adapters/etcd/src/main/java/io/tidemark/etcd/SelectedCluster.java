@@ -25,9 +25,9 @@ record SelectedCluster(long clusterId, Set<Set<Long>> memberLists, List<MemberId
   }
 
   /**
-   * Selects the cluster whose answers, or whose members, are more than half of {@code
-   * endpointCount}. A member that has formed a cluster of its own therefore never qualifies while
-   * the others are unreachable.
+   * Selects the cluster whose answers, or whose members that the URL names, are more than half of
+   * {@code endpointCount}. A member that has formed a cluster of its own therefore never qualifies
+   * while the others are unreachable, however many members it adds at other addresses.
    *
    * @param expectedId if empty, any stray endpoint is an error
    * @throws InvalidInputException if the URL must change
@@ -63,18 +63,28 @@ record SelectedCluster(long clusterId, Set<Set<Long>> memberLists, List<MemberId
     Predicate<MemberIdentity> hasMajority =
         answer -> {
           long answerCount = candidates.stream().filter(answer::isInSameCluster).count();
-          return 2 * Math.max(answerCount, answer.memberIds().size()) > endpointCount;
+          return 2 * Math.max(answerCount, countNamedMembers(answer, candidates)) > endpointCount;
         };
     List<MemberIdentity> selected = candidates.stream().filter(hasMajority).toList();
     if (selected.isEmpty() || !isOneCluster(selected)) {
       throw new NoClusterException(
-          "no single cluster of etcd accounts for most of the URL's %d endpoints: %s; start the other members, or name only the current ones"
+          "no single cluster of etcd accounts for most of the URL's %d endpoints: %s; start the other members, or name only the current ones, by the addresses that they advertise"
               .formatted(endpointCount, description));
     }
     return new SelectedCluster(
         selected.getFirst().clusterId(),
         selected.stream().map(MemberIdentity::memberIds).collect(Collectors.toUnmodifiableSet()),
         answers.stream().filter(answer -> !selected.contains(answer)).toList());
+  }
+
+  /** Counts the members of {@code answer} that advertise an endpoint, or have answered at one. */
+  private static long countNamedMembers(MemberIdentity answer, List<MemberIdentity> candidates) {
+    return answer.memberIds().stream()
+        .filter(
+            id ->
+                answer.namedMemberIds().contains(id)
+                    || candidates.stream().anyMatch(other -> other.memberId() == id))
+        .count();
   }
 
   private static boolean isOneCluster(List<MemberIdentity> answers) {

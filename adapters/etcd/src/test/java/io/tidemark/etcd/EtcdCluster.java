@@ -68,11 +68,17 @@ final class EtcdCluster implements AutoCloseable {
   private static String findFreeAddress() {
     while (true) {
       int port = nextPort.getAndIncrement();
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      if (isPortFree(port)) {
         return "127.0.0.1:" + port;
-      } catch (IOException _) {
-        // The port is in use.
       }
+    }
+  }
+
+  static boolean isPortFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 
@@ -121,6 +127,17 @@ final class EtcdCluster implements AutoCloseable {
           .ignoreExceptionsInstanceOf(AssertionError.class)
           .untilAsserted(() -> runEtcdctl(address, "get", "probe"));
     }
+  }
+
+  /** Adds a learner, which never starts, to the cluster of the member {@code index}. */
+  void addLearner(int index) {
+    runEtcdctl(
+        clientAddresses.get(index),
+        "member",
+        "add",
+        "learner",
+        "--learner",
+        "--peer-urls=http://" + findFreeAddress());
   }
 
   /** {@code overrides} replace the options of the same names. */
@@ -189,6 +206,19 @@ final class EtcdCluster implements AutoCloseable {
     IntStream.range(0, peerUrls.size()).forEach(this::startMember);
   }
 
+  /** Returns the new, self-signed certificate. etcd also keeps serving plaintext. */
+  Path restartWithNewCertificate(String... options) throws Exception {
+    Path certificate = Certificates.createCertificate(directory, "etcd");
+    String address = clientAddresses.getFirst();
+    Stream<String> tlsOptions =
+        Stream.of(
+            "--cert-file=" + certificate,
+            "--key-file=" + certificate.resolveSibling("key.pem"),
+            "--listen-client-urls=http://%s,https://%s".formatted(address, address));
+    restartMembers(Stream.concat(tlsOptions, Stream.of(options)).toArray(String[]::new));
+    return certificate;
+  }
+
   /** Starts all members again with empty disks. The cluster ID stays the same. */
   void eraseMembers() throws IOException {
     killMembers();
@@ -216,6 +246,22 @@ final class EtcdCluster implements AutoCloseable {
         address,
         Stream.concat(Stream.of(user, "role", "grant-permission", role), Stream.of(permission))
             .toArray(String[]::new));
+  }
+
+  /** Takes {@code role} from "unprivileged". */
+  void revokeRole(String role) {
+    runEtcdctl(
+        clientAddresses.getFirst(),
+        "--user=root:password",
+        "user",
+        "revoke-role",
+        "unprivileged",
+        role);
+  }
+
+  /** Puts an empty value after {@link #enableAuthentication}. */
+  void putAsRoot(String key) {
+    runEtcdctl(clientAddresses.getFirst(), "--user=root:password", "put", key, "");
   }
 
   void defragmentMembers() {

@@ -1,12 +1,11 @@
 package io.tidemark.etcd;
 
+import static io.tidemark.etcd.Certificates.createCertificate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Ticker;
-import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -19,16 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
-import java.security.KeyStore;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,8 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Slow links, lost connections, lagging members and changed TLS files. */
 class EtcdConnectionTest {
-  private static final String STORE_PASSWORD = "password";
-
   @TempDir private Path directory;
   @AutoClose private EtcdCluster etcd;
 
@@ -175,12 +167,14 @@ class EtcdConnectionTest {
 
   @Test
   void readsAChangedTlsFileAfterAFailedCall() throws Exception {
-    Path trustedFile = Files.copy(restartWithNewCertificate(), directory.resolve("trusted.pem"));
+    Path trustedFile =
+        Files.copy(etcd.restartWithNewCertificate(), directory.resolve("trusted.pem"));
     Files.setLastModifiedTime(trustedFile, FileTime.fromMillis(1000));
     try (var client = new EtcdClient(EtcdUrl.parse(etcd.getUrl() + "?cacert=" + trustedFile))) {
       awaitResponse(client);
 
-      Files.copy(restartWithNewCertificate(), trustedFile, StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          etcd.restartWithNewCertificate(), trustedFile, StandardCopyOption.REPLACE_EXISTING);
 
       awaitResponse(client);
     }
@@ -188,15 +182,15 @@ class EtcdConnectionTest {
 
   @Test
   void readsAChangedCertificateAfterEtcdHasDeniedPermission() throws Exception {
-    Path root = createCertificate("root");
-    Path unprivileged = createCertificate("unprivileged");
+    Path root = createCertificate(directory, "root");
+    Path unprivileged = createCertificate(directory, "unprivileged");
     Path trustedFile =
         Files.writeString(
             directory.resolve("clients.pem"),
             Files.readString(root) + Files.readString(unprivileged));
     etcd.enableAuthentication();
     Path server =
-        restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + trustedFile);
+        etcd.restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + trustedFile);
     Path key = unprivileged.resolveSibling("key.pem");
     Files.setLastModifiedTime(unprivileged, FileTime.fromMillis(1000));
     String url = "%s?cacert=%s&cert=%s&key=%s".formatted(etcd.getUrl(), server, unprivileged, key);
@@ -213,10 +207,10 @@ class EtcdConnectionTest {
 
   @Test
   void namesTheMarkerUntilTheUserMayWriteIt() throws Exception {
-    Path user = createCertificate("unprivileged");
+    Path user = createCertificate(directory, "unprivileged");
     etcd.enableAuthentication();
     etcd.grantPermission("reader", "read", "", "--prefix");
-    Path server = restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + user);
+    Path server = etcd.restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + user);
     String url =
         "%s?cacert=%s&cert=%s&key=%s"
             .formatted(etcd.getUrl(), server, user, user.resolveSibling("key.pem"));
@@ -232,10 +226,10 @@ class EtcdConnectionTest {
 
   @Test
   void targetOfAUserWhoCannotReadAllKeysIsNotEmpty() throws Exception {
-    Path user = createCertificate("unprivileged");
+    Path user = createCertificate(directory, "unprivileged");
     etcd.enableAuthentication();
     etcd.grantPermission("progress", "readwrite", "/tidemark/", "--prefix");
-    Path server = restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + user);
+    Path server = etcd.restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + user);
     String url =
         "%s?cacert=%s&cert=%s&key=%s"
             .formatted(etcd.getUrl(), server, user, user.resolveSibling("key.pem"));
@@ -290,52 +284,6 @@ class EtcdConnectionTest {
 
       assertThat(proxy.getForwardedBytes() >> 20).isLessThan(revisionCount * 3L / 2);
     }
-  }
-
-  /** Returns the new, self-signed certificate. etcd also keeps serving plaintext. */
-  private Path restartWithNewCertificate(String... options) throws Exception {
-    Path certificate = createCertificate("etcd");
-    HostAndPort address = EtcdUrl.parse(etcd.getUrl()).endpoints().getFirst();
-    Stream<String> tlsOptions =
-        Stream.of(
-            "--cert-file=" + certificate,
-            "--key-file=" + certificate.resolveSibling("key.pem"),
-            "--listen-client-urls=http://%s,https://%s".formatted(address, address));
-    etcd.restartMembers(Stream.concat(tlsOptions, Stream.of(options)).toArray(String[]::new));
-    return certificate;
-  }
-
-  /** Returns a self-signed certificate, beside which is its {@code key.pem}. */
-  private Path createCertificate(String commonName) throws Exception {
-    Path tlsDirectory = Files.createTempDirectory(directory, "tls");
-    Path storeFile = tlsDirectory.resolve("store.p12");
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-                "-keystore",
-                storeFile.toString()));
-    command.addAll(
-        Splitter.on(' ')
-            .splitToList(
-                "-genkeypair -alias etcd -keyalg RSA -dname CN=%s -ext san=ip:127.0.0.1 -ext bc=ca:true -storepass %s"
-                    .formatted(commonName, STORE_PASSWORD)));
-    Programs.runCommand(command).checkSuccess();
-    KeyStore store = KeyStore.getInstance(storeFile.toFile(), STORE_PASSWORD.toCharArray());
-    var _ =
-        writePem(
-            tlsDirectory.resolve("key.pem"),
-            "PRIVATE KEY",
-            store.getKey("etcd", STORE_PASSWORD.toCharArray()).getEncoded());
-    return writePem(
-        tlsDirectory.resolve("cert.pem"), "CERTIFICATE", store.getCertificate("etcd").getEncoded());
-  }
-
-  private static Path writePem(Path file, String label, byte[] content) throws IOException {
-    return Files.writeString(
-        file,
-        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
-            .formatted(label, Base64.getMimeEncoder().encodeToString(content), label));
   }
 
   private static void awaitResponse(EtcdClient client) {

@@ -88,6 +88,46 @@ class StrayMemberTest {
   }
 
   @Test
+  void sourceNeverFollowsAStrayThatHasAddedAMember() {
+    try (ChangeSource source = new EtcdAdapter().openSource(etcd.getUrl());
+        ChangeSource restartedSource = new EtcdAdapter().openSource(etcd.getUrl())) {
+      String historyId = awaitAvailable(source::readWatermark).historyId();
+      etcd.restartAsStray(0, /* keepsDisk= */ true);
+      etcd.addLearner(0);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(UnavailableException.class)
+          .untilAsserted(
+              () ->
+                  assertThat(source.readWarnings(historyId))
+                      .singleElement()
+                      .asString()
+                      .contains("member_count=2, and is not used"));
+
+      etcd.killMember(1);
+      etcd.killMember(2);
+
+      for (ChangeSource reader : List.of(source, restartedSource)) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .ignoreExceptionsInstanceOf(UnavailableException.class)
+            .until(() -> reader.readWarnings(historyId).toString().contains("no single cluster"));
+        assertThatThrownBy(() -> reader.readWatermark(historyId))
+            .isInstanceOf(UnavailableException.class);
+      }
+    }
+  }
+
+  @Test
+  void oneOfTwoEndpointsSufficesIfAMemberAdvertisesTheOther() {
+    etcd.killMember(0);
+
+    try (BatchTarget target = new EtcdAdapter().openTarget(etcd.getMembersUrl(0, 1))) {
+      assertThat(awaitAvailable(target::readProgress)).isEmpty();
+    }
+  }
+
+  @Test
   void targetWritesNothingToAnotherClusterBehindItsLoadBalancer() throws IOException {
     try (var other = new EtcdCluster(directory, 1);
         var balancer = new FaultyProxy(etcd.getUrl(), Double.MAX_VALUE);
