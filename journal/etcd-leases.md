@@ -42,12 +42,17 @@ lease of a batch, 32 at a time. A cache would go stale when a client grants an I
 | **Write them once, after the rest has been read back** | Chosen. Every write of such a key has a lease of its TTL, however late it arrives. |
 
 They wait in a temporary file, so memory stays bounded. A resumed restore writes all of them again, and its read-back skips exactly their keys.
-The cost is that they are not read back. If a lease ends before its last key is written, that key gets a new one.
+The cost is that they are not read back. If a lease ends before its last key is written, that key gets it granted again.
 
 ## New IDs
 
 `etcdctl snapshot restore` keeps the IDs, and keeping them here would make a grant safe to repeat. But a surviving client could then renew its
 lease, and would never learn that the keys which it attached after the restored time are gone. With a new ID its renewal fails, and it registers again.
+
+The first version let etcd choose the IDs. A model that tested it paused a restore, repeated the command, and then let both run. Both exited with status 0, and 319 of 800 pairs of keys no longer shared their lease,
+because each process had its own. Fencing the earlier process would need a token in every write and in the record's deletion, and a delayed request could then end a healthy restore. Instead the ID is now a hash of
+the source's lease and the progress key's create revision, so all processes of a restore send the same writes, as they do for other rows. A process that finds the lease granted renews it once.
+Otherwise a resumed restore could attach keys to a lease that is about to end.
 
 ## Tests
 

@@ -60,7 +60,7 @@ class EtcdTarget implements VersionedTarget {
   EtcdTarget(EtcdClient client) {
     this.client = client;
     creationLease = new RevocableLease(client);
-    leases = new RestoredLeases(client);
+    leases = new RestoredLeases(client, () -> progressCreateRevision);
     revisionBump =
         new RevisionBump(
             client,

@@ -264,6 +264,12 @@ final class EtcdCluster implements AutoCloseable {
     runEtcdctl(clientAddresses.getFirst(), "--user=root:password", "put", key, "");
   }
 
+  /** Returns the whole seconds until the lease {@code leaseId} expires. */
+  long readRemainingSeconds(long leaseId) {
+    return runEtcdctl(clientAddresses.getFirst(), "lease", "timetolive", Long.toHexString(leaseId))
+        .getNumber("ttl");
+  }
+
   void defragmentMembers() {
     runEtcdctl(String.join(",", clientAddresses), "defrag");
   }

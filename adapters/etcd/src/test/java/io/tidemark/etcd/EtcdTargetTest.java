@@ -3,7 +3,9 @@ package io.tidemark.etcd;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -13,6 +15,7 @@ import io.tidemark.api.source.Row;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EtcdTargetTest {
   private static final Optional<String> PROGRESS = Optional.of("progress");
@@ -98,6 +103,40 @@ class EtcdTargetTest {
     } finally {
       assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void processesOfOneRestoreShareAndRenewALease(boolean usesProxy) throws IOException {
+    var lease = new Lease(8, 3600);
+    var firstRow = new Row(Key.ofUtf8("shared/1"), ByteString.EMPTY, lease);
+    var secondRow = new Row(Key.ofUtf8("shared/2"), ByteString.EMPTY, lease);
+    String url = usesProxy ? etcd.startGrpcProxy() : etcd.getUrl();
+    assertThat(target.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
+    long leaseId;
+    try (var resumedTarget = new EtcdTarget(new EtcdClient(EtcdUrl.parse(url)))) {
+      target.writeRows(List.of(firstRow));
+      leaseId = readLeaseId(firstRow.key());
+      await().atMost(Duration.ofMinutes(1)).until(() -> etcd.readRemainingSeconds(leaseId) < 3598);
+      assertThat(Waits.awaitAvailable(() -> resumedTarget.replaceProgress(PROGRESS, PROGRESS)))
+          .isTrue();
+      var stopwatch = Stopwatch.createStarted();
+
+      resumedTarget.writeRows(List.of(secondRow));
+
+      assertThat(readLeaseId(secondRow.key())).isEqualTo(leaseId).isNotEqualTo(lease.id());
+      assertThat(etcd.readRemainingSeconds(leaseId) + stopwatch.elapsed().toSeconds())
+          .isGreaterThanOrEqualTo(3599);
+    } finally {
+      assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+    }
+
+    assertThat(target.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
+    target.writeRows(List.of(secondRow));
+    assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+    assertThat(readLeaseId(secondRow.key()))
+        .as("the lease of a later restore")
+        .isNotEqualTo(leaseId);
   }
 
   private long readLeaseId(Key key) {
