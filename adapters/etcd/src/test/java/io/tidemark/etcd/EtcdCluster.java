@@ -3,6 +3,7 @@ package io.tidemark.etcd;
 import static java.util.stream.Collectors.joining;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ final class EtcdCluster implements AutoCloseable {
   private final Path directory;
   private final List<String> clientAddresses = new ArrayList<>();
   private final List<String> peerUrls = new ArrayList<>();
+  private final Supplier<String> tlsAddress = Suppliers.memoize(EtcdCluster::findFreeAddress);
   private final Map<Integer, Process> processes = new HashMap<>();
   private final List<Process> proxies = new ArrayList<>();
   private final EtcdClient client;
@@ -206,15 +209,23 @@ final class EtcdCluster implements AutoCloseable {
     IntStream.range(0, peerUrls.size()).forEach(this::startMember);
   }
 
-  /** Returns the new, self-signed certificate. etcd also keeps serving plaintext. */
+  /** The URL without options at which {@link #restartWithNewCertificate} serves TLS. */
+  String getTlsUrl() {
+    return "etcd://" + tlsAddress.get();
+  }
+
+  /**
+   * Returns the new, self-signed certificate. Plaintext keeps its own port, because etcd 3.4 can
+   * pass it to its TLS server if they share one.
+   */
   Path restartWithNewCertificate(String... options) throws Exception {
     Path certificate = Certificates.createCertificate(directory, "etcd");
-    String address = clientAddresses.getFirst();
     Stream<String> tlsOptions =
         Stream.of(
             "--cert-file=" + certificate,
             "--key-file=" + certificate.resolveSibling("key.pem"),
-            "--listen-client-urls=http://%s,https://%s".formatted(address, address));
+            "--listen-client-urls=http://%s,https://%s"
+                .formatted(clientAddresses.getFirst(), tlsAddress.get()));
     restartMembers(Stream.concat(tlsOptions, Stream.of(options)).toArray(String[]::new));
     return certificate;
   }

@@ -170,7 +170,7 @@ class EtcdConnectionTest {
     Path trustedFile =
         Files.copy(etcd.restartWithNewCertificate(), directory.resolve("trusted.pem"));
     Files.setLastModifiedTime(trustedFile, FileTime.fromMillis(1000));
-    try (var client = new EtcdClient(EtcdUrl.parse(etcd.getUrl() + "?cacert=" + trustedFile))) {
+    try (var client = new EtcdClient(EtcdUrl.parse(etcd.getTlsUrl() + "?cacert=" + trustedFile))) {
       awaitResponse(client);
 
       Files.copy(
@@ -193,7 +193,8 @@ class EtcdConnectionTest {
         etcd.restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + trustedFile);
     Path key = unprivileged.resolveSibling("key.pem");
     Files.setLastModifiedTime(unprivileged, FileTime.fromMillis(1000));
-    String url = "%s?cacert=%s&cert=%s&key=%s".formatted(etcd.getUrl(), server, unprivileged, key);
+    String url =
+        "%s?cacert=%s&cert=%s&key=%s".formatted(etcd.getTlsUrl(), server, unprivileged, key);
     try (var client = new EtcdClient(EtcdUrl.parse(url))) {
       assertThatThrownBy(() -> awaitResponse(client)).hasMessageContaining("permission denied");
 
@@ -213,7 +214,7 @@ class EtcdConnectionTest {
     Path server = etcd.restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + user);
     String url =
         "%s?cacert=%s&cert=%s&key=%s"
-            .formatted(etcd.getUrl(), server, user, user.resolveSibling("key.pem"));
+            .formatted(etcd.getTlsUrl(), server, user, user.resolveSibling("key.pem"));
     try (ChangeSource source = new EtcdAdapter().openSource(url)) {
       assertThatThrownBy(() -> Waits.awaitAvailable(source::readWatermark))
           .hasMessageContaining("grant-permission ROLE readwrite /tidemark/marker");
@@ -232,7 +233,7 @@ class EtcdConnectionTest {
     Path server = etcd.restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + user);
     String url =
         "%s?cacert=%s&cert=%s&key=%s"
-            .formatted(etcd.getUrl(), server, user, user.resolveSibling("key.pem"));
+            .formatted(etcd.getTlsUrl(), server, user, user.resolveSibling("key.pem"));
     try (var target = new EtcdTarget(new EtcdClient(EtcdUrl.parse(url)))) {
       assertThat(Waits.awaitAvailable(target::readVersion)).isEqualTo(1);
       assertThat(target.isEmpty()).isFalse();
