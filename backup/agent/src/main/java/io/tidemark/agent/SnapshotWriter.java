@@ -127,18 +127,23 @@ final class SnapshotWriter {
     while (!page.coveredRanges().isEmpty()) {
       BlockFileWriter writer = uploader.createWriter();
       List<KeyRange> coveredRanges = new ArrayList<>();
+      long latestTs = spec.startTs();
       while (!page.coveredRanges().isEmpty()
           && writer.estimateSizeBytes() < bufferShare.getObjectBytes()) {
         coveredRanges.addAll(page.coveredRanges().ranges());
         Key nextKey = coveredRanges.getLast().endKey();
         Future<SnapshotPage> nextPage = executor.submit(() -> scanPage(group, ranges, nextKey));
         page.changes().forEach(writer::addChange);
+        latestTs = Math.max(latestTs, page.laterTs().orElse(latestTs));
         page = nextPage.get();
       }
+      long restorableTs = latestTs;
       upload.get();
       upload =
           executor.submit(
-              () -> fileConsumer.accept(uploadFile(writer, new KeyRanges(coveredRanges))));
+              () ->
+                  fileConsumer.accept(
+                      uploadFile(writer, new KeyRanges(coveredRanges), restorableTs)));
     }
     upload.get();
   }
@@ -167,8 +172,9 @@ final class SnapshotWriter {
     return page;
   }
 
-  private SnapshotRangesResponse uploadFile(BlockFileWriter writer, KeyRanges coveredRanges) {
-    SealedFile file = writer.sealSnapshotFile(spec.startTs(), coveredRanges);
+  private SnapshotRangesResponse uploadFile(
+      BlockFileWriter writer, KeyRanges coveredRanges, long restorableTs) {
+    SealedFile file = writer.sealSnapshotFile(spec.startTs(), coveredRanges, restorableTs);
     String name = uploader.getLayout().generateSnapshotFileName(spec.startTs());
     uploader.uploadSnapshotFile(name, file.content());
     RecordSummary records = file.metadata().toReference(name).getRecords();

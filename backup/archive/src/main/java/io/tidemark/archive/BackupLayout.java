@@ -40,7 +40,9 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
 
   private static final Pattern SNAPSHOT_OBJECT_NAME =
       Pattern.compile(
-          "data/[\\p{XDigit}-]{36}\\.snapshot|(parts|pages)/[\\p{XDigit}-]{36}|manifest(-[\\p{XDigit}-]{36})?");
+          "data/[\\p{XDigit}-]{36}\\.snapshot|(parts|pages)/[\\p{XDigit}-]{36}|manifest(-[\\p{XDigit}-]{36}(-from-\\d+)?)?");
+
+  private static final Pattern RESTORABLE_TS_SUFFIX = Pattern.compile("-from-(\\d{1,19})$");
 
   /** Returns the directory that holds every object of the incarnation. */
   public String getRootDirectory() {
@@ -270,5 +272,19 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   /** Returns a new, unique name for a manifest of the snapshot. */
   public String generateManifestName(long snapshotTs) {
     return getManifestName(snapshotTs) + "-" + UUID.randomUUID();
+  }
+
+  /**
+   * Returns a new, unique name for the manifest of a snapshot with later pages. Every checkpoint,
+   * window and listing that names the manifest so has the earliest restorable time.
+   */
+  public String generateManifestName(long snapshotTs, long restorableTs) {
+    return generateManifestName(snapshotTs) + "-from-" + restorableTs;
+  }
+
+  /** Returns the time in such a name, or 0 for any other name. */
+  public static long parseRestorableTs(String manifestName) {
+    Matcher matcher = RESTORABLE_TS_SUFFIX.matcher(manifestName);
+    return matcher.find() ? Long.parseUnsignedLong(matcher.group(1)) : 0;
   }
 }

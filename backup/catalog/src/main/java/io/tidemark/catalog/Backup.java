@@ -153,7 +153,7 @@ public record Backup(
   }
 
   public long getEarliestTs() {
-    return window.getEarliestTs();
+    return WindowContents.getEarliestTs(window);
   }
 
   public long getCheckpointTs() {

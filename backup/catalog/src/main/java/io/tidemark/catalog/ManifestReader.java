@@ -2,6 +2,7 @@ package io.tidemark.catalog;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.FileMetadata;
@@ -23,6 +24,8 @@ record ManifestReader(Backup backup) {
                 file ->
                     file.footer().hasManifest()
                         && file.footer().getManifest().getSnapshotTs() == entry.getSnapshotTs()
+                        && file.footer().getManifest().getRestorableTs()
+                            == BackupLayout.parseRestorableTs(entry.getManifestName())
                         && (!entry.hasManifestFileId()
                             || file.fileId() == entry.getManifestFileId()))
             .getManifest();

@@ -1,5 +1,6 @@
 package io.tidemark.compactor;
 
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
@@ -12,8 +13,12 @@ import java.util.List;
  * window, so a simulation of a large backup replaces only this. Implementations are thread-safe.
  */
 public interface FileOperations {
-  /** The stored files of a compacted log, and the state with which a proof resumes after it. */
-  record LogContent(List<FileReference> files, ReplayState replayState) {}
+  /**
+   * The stored files and range deletes of a compacted log, and the state with which a proof resumes
+   * after it.
+   */
+  record LogContent(
+      List<FileReference> files, List<RangeDelete> rangeDeletes, ReplayState replayState) {}
 
   /** Stores the versions from the compacted time up to {@code untilTs} in {@code directory}. */
   LogContent writeLogFiles(Backup backup, long untilTs, String directory);

@@ -1,7 +1,9 @@
 package io.tidemark.compactor;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.RangeDeletes;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileFooter;
@@ -96,7 +98,9 @@ final class LogCompactor {
         CompactedManifest.newBuilder()
             .setAfterTs(entry.getAfterTs())
             .setUntilTs(entry.getUntilTs())
-            .addAllFiles(content.files());
+            .addAllFiles(content.files())
+            .addAllRangeDeletes(
+                Lists.transform(content.rangeDeletes(), RangeDeletes::encodeDelete));
     addReplayState(backup, manifest, content.replayState(), replayStateName);
     var footer = FileFooter.newBuilder().setCompactedManifest(manifest);
     BlockFileWriter writer = BackupWrites.createWriter(backup);

@@ -11,6 +11,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.format.RangeDeletes;
 import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
@@ -46,14 +47,15 @@ final class ObjectGarbageCollector {
   /** A log object that compaction has made redundant, and the bounds of its records' times. */
   private record CoveredObject(ObjectSummary object, LongSummaryStatistics commitTimes) {
     static CoveredObject of(ObjectSummary object, List<FileFooter> footers) {
-      return new CoveredObject(
-          object,
+      LongStream recordTimes =
           footers.stream()
               .flatMap(footer -> footer.getBlocksList().stream())
               .map(BlockSummary::getRecords)
               .flatMapToLong(
-                  records -> LongStream.of(records.getMinCommitTs(), records.getMaxCommitTs()))
-              .summaryStatistics());
+                  records -> LongStream.of(records.getMinCommitTs(), records.getMaxCommitTs()));
+      LongStream deleteTimes = footers.stream().flatMapToLong(RangeDeletes::streamCommitTimes);
+      return new CoveredObject(
+          object, LongStream.concat(recordTimes, deleteTimes).summaryStatistics());
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterators;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.SealedFile;
@@ -109,19 +110,27 @@ final class SnapshotBuilder {
         Math.max(fileWriter.getBytesPerThread(), state.sumLogicalBytes() / MAX_SLICE_COUNT);
     List<KeyRange> slices = new ArrayList<>(state.splitKeySpace(sliceBytes));
     Collections.shuffle(slices);
+    List<RangeDelete> uncompactedDeletes = new ArrayList<>();
     List<Boolean> wasBuilt;
-    try (var uncompacted = new ExternalSorter(resources, VersionPolicy.NEWEST);
+    try (var uncompacted = new ExternalSorter(resources, VersionPolicy.MERGE_CHAIN);
         var pool = new ThreadPool("build-snapshot", fileWriter.getThreadCount())) {
       for (HistoryPeriod period : state.listUncompactedPeriods()) {
-        new BackupReader(period.backup(), resources)
-            .scanLog(
-                period.fromTs(), period.toTs(), backup.readTaskRanges(), uncompacted::addSequence);
+        uncompactedDeletes.addAll(
+            new BackupReader(period.backup(), resources)
+                .scanLog(
+                    period.fromTs(),
+                    period.toTs(),
+                    backup.readTaskRanges(),
+                    uncompacted::addSequence));
       }
       uncompacted.finishInput();
       uncompacted.consolidateRuns();
       wasBuilt =
           pool.mapAll(
-              slices, slice -> buildSlice(backup, snapshotTs, state, uncompacted, parts, slice));
+              slices,
+              slice ->
+                  buildSlice(
+                      backup, snapshotTs, state, uncompacted, uncompactedDeletes, parts, slice));
     }
     // The new snapshot claims all of the task's ranges, which must not hide a hole in its input.
     Backup root = state.getRootPeriod().backup();
@@ -144,6 +153,7 @@ final class SnapshotBuilder {
       long snapshotTs,
       CompactedState state,
       ExternalSorter uncompacted,
+      List<RangeDelete> uncompactedDeletes,
       SnapshotParts parts,
       KeyRange slice) {
     KeyRanges ranges = parts.findMissingRanges(KeyRanges.of(slice));
@@ -160,6 +170,7 @@ final class SnapshotBuilder {
         state.readRecords(
             ranges,
             Iterators.concat(Iterators.transform(ranges.iterator(), uncompacted::readBlocks)),
+            uncompactedDeletes,
             sliceResources,
             /* blockListener= */ _ -> {},
             cursor -> fileWriter.writeFiles(backup, cursor, slice, kind)));

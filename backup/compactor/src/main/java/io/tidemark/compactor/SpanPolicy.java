@@ -28,7 +28,10 @@ record SpanPolicy(Duration interval) {
    */
   long chooseUntilTs(Backup backup, long limitTs) {
     List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
-    long spanEndTs = Timestamps.plus(backup.getCompactedTs(), interval);
+    // The first log reaches the last page of the base snapshot, because no earlier time is
+    // readable.
+    long spanEndTs =
+        Math.max(Timestamps.plus(backup.getCompactedTs(), interval), backup.getEarliestTs());
     return spanEndTs >= limitTs || logs.isEmpty()
         ? Math.min(spanEndTs, limitTs)
         : Math.clamp(backup.readReplayState(logs.getLast()).getScannedTs(), spanEndTs, limitTs);

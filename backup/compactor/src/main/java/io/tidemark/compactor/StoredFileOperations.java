@@ -2,6 +2,7 @@ package io.tidemark.compactor;
 
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.SealedFile;
@@ -10,7 +11,6 @@ import io.tidemark.archive.proto.CompactedFooter;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
@@ -57,9 +57,9 @@ final class StoredFileOperations implements FileOperations {
   public LogContent writeLogFiles(Backup backup, long untilTs, String directory) {
     try (var runs =
         new SortedRunUploader(backup, resources, fileWriter, new CompactedFileKind(directory))) {
-      ReplayState state =
+      BackupReader.ScannedLog log =
           new BackupReader(backup, resources).scanUncompactedLog(untilTs, runs::addSequence);
-      return new LogContent(runs.finishUpload(), state);
+      return new LogContent(runs.finishUpload(), log.rangeDeletes(), log.replayState());
     }
   }
 
@@ -67,9 +67,10 @@ final class StoredFileOperations implements FileOperations {
   LogContent copyLogSuffix(Backup source, CompactedLogEntry log, Backup copy, String directory) {
     try (var runs =
         new SortedRunUploader(copy, resources, fileWriter, new CompactedFileKind(directory))) {
-      new BackupReader(source, resources)
-          .scanLog(copy.getCompactedTs(), log.getUntilTs(), KeyRanges.ALL, runs::addSequence);
-      return new LogContent(runs.finishUpload(), source.readReplayState(log));
+      List<RangeDelete> rangeDeletes =
+          new BackupReader(source, resources)
+              .scanLog(copy.getCompactedTs(), log.getUntilTs(), KeyRanges.ALL, runs::addSequence);
+      return new LogContent(runs.finishUpload(), rangeDeletes, source.readReplayState(log));
     }
   }
 

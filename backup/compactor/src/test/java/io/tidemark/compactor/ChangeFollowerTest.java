@@ -163,7 +163,7 @@ class ChangeFollowerTest extends MaintenanceFixture {
     source.runWorkload(1, 2);
     fromTs = getTimestamp(3);
     startFollower(store);
-    assertThat(follower.readNextPeriod(delivered::add)).isFalse();
+    assertThat(follower.readNextPeriod(delivered::add, _ -> {})).isFalse();
     source.runWorkload(5, 2);
 
     assertFollowsToCheckpoint();
@@ -300,7 +300,7 @@ class ChangeFollowerTest extends MaintenanceFixture {
   }
 
   private void readAllPeriods() {
-    while (follower.readNextPeriod(delivered::add)) {
+    while (follower.readNextPeriod(delivered::add, _ -> {})) {
       assertDeliveredUpToResolvedTs();
     }
   }

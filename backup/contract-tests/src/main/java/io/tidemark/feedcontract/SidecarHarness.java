@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 
 /** Runs a sidecar's feed and a metadata server in this process, on an adapter's store. */
@@ -49,13 +48,7 @@ final class SidecarHarness implements StoreHarness, AutoCloseable {
     this.source = source;
     this.committer = committer;
     storageUrl = Files.createDirectories(directory.resolve("storage")).toUri().toString();
-    Map<String, Object> properties =
-        Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
-    server =
-        new TestingServer(
-            new InstanceSpec(
-                directory.toFile(), -1, -1, -1, false, -1, -1, -1, properties, "127.0.0.1"),
-            /* start= */ true);
+    server = BackupCluster.startMetadataServer(directory);
     metadata =
         MetadataClient.connectServer(
             ClusterConfig.create(

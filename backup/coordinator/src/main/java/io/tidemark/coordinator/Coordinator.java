@@ -6,6 +6,7 @@ import com.google.common.base.Ticker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.api.proto.TaskQueryGrpc;
 import io.tidemark.api.store.EmbeddedAdapter;
+import io.tidemark.api.store.ShardedAdapter;
 import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.BackupLayout;
@@ -131,9 +132,12 @@ public final class Coordinator implements AutoCloseable {
                               .readTime(
                                   new BackupLayout(task.name(), task.incarnation())
                                       .getRootDirectory()));
+              case ShardedAdapter sharded ->
+                  new ShardedSourceStore(
+                      sharded.openSource(requireNonNull(server.getConfig().source())));
               default ->
                   throw new IllegalArgumentException(
-                      "adapter %s implements neither EmbeddedAdapter nor SidecarAdapter"
+                      "adapter %s implements none of EmbeddedAdapter, SidecarAdapter and ShardedAdapter"
                           .formatted(adapter.getClass().getName()));
             }));
   }

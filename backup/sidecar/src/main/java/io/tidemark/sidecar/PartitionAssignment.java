@@ -1,25 +1,27 @@
 package io.tidemark.sidecar;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Sets;
 import io.tidemark.api.GroupId;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Elects one sidecar for each partition. That only avoids duplicate uploads, so no write is fenced.
- * Thread-safe.
+ * Elects one sidecar for each partition or shard. That only avoids duplicate uploads, so no write
+ * is fenced. Thread-safe.
  */
 final class PartitionAssignment implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PartitionAssignment.class);
@@ -31,18 +33,31 @@ final class PartitionAssignment implements AutoCloseable {
 
   private final Map<GroupId, Lease> leases = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private final List<Candidate> candidates;
+  private final MetadataClient metadata;
+  private final String processName;
+  private final Map<GroupId, Candidate> candidates = new HashMap<>();
+  private boolean isClosed;
   private volatile Supplier<Map<String, Duration>> uploadAges = Map::of;
 
-  PartitionAssignment(MetadataClient metadata, String processName, int partitionCount) {
-    candidates =
-        IntStream.range(0, partitionCount)
-            .mapToObj(
-                partition ->
-                    metadata
-                        .getElection("partition-" + partition)
-                        .joinElection(processName, createListener(toGroup(partition))))
-            .toList();
+  PartitionAssignment(MetadataClient metadata, String processName) {
+    this.metadata = metadata;
+    this.processName = processName;
+  }
+
+  /** Joins the elections of {@code groups}, and leaves all others. */
+  synchronized void updateElections(Set<GroupId> groups) {
+    for (GroupId group : Sets.difference(candidates.keySet(), groups).immutableCopy()) {
+      Objects.requireNonNull(candidates.remove(group)).close();
+      leases.remove(group);
+    }
+    for (GroupId group : isClosed ? Set.<GroupId>of() : groups) {
+      candidates.computeIfAbsent(
+          group,
+          _ ->
+              metadata
+                  .getElection("partition-" + toPartition(group))
+                  .joinElection(processName, createListener(group)));
+    }
   }
 
   static GroupId toGroup(int partition) {
@@ -77,8 +92,9 @@ final class PartitionAssignment implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    candidates.forEach(Candidate::close);
+  public synchronized void close() {
+    isClosed = true;
+    updateElections(Set.of());
   }
 
   private ElectionListener createListener(GroupId group) {

@@ -2,9 +2,8 @@ package io.tidemark.sidecar;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.Lease;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.source.ChangeSource;
@@ -14,8 +13,6 @@ import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.registry.timeline.Timeline;
 import io.tidemark.registry.timeline.TimelinePage.Interval;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -25,9 +22,7 @@ import java.util.Optional;
  * <p>Offsets are timestamps: {@code [first, last)} holds the commits above {@code first} up to
  * {@code last}. The records of an offset range depend only on the source and the timeline.
  */
-final class PartitionReader implements AutoCloseable {
-  /** Approximates the heap of a record beyond its key and value. */
-  private static final int RECORD_OVERHEAD_BYTES = 100;
+final class PartitionReader implements StreamReader {
 
   private final Timeline timeline;
   private final int partition;
@@ -51,31 +46,36 @@ final class PartitionReader implements AutoCloseable {
     commits = source.openReader(partition, start);
   }
 
-  boolean isAt(int expectedPartition, long offset) {
-    return partition == expectedPartition && nextOffset == offset;
+  @Override
+  public boolean isAt(GroupId group, long offset) {
+    return partition == PartitionAssignment.toPartition(group) && nextOffset == offset;
   }
 
-  boolean shouldReopen() {
+  @Override
+  public boolean shouldReopen() {
     return commits.shouldReopen();
   }
 
-  /** Returns whole commits from the start of {@code offsets}, up to about {@code maxBytes}. */
-  ChangeBatch readBatch(OffsetRange offsets, int maxBytes) {
+  @Override
+  public ChangeBatch readBatch(OffsetRange offsets, int maxBytes) {
     timeline.checkMapped(offsets.first());
-    List<Change> changes = new ArrayList<>();
-    long byteCount = 0;
+    var records = new CommitRecords(range);
     boolean wasConnected = hasReturnedCommit;
-    while (nextOffset < offsets.last() && byteCount < maxBytes) {
+    while (nextOffset < offsets.last() && records.getHeapBytes() < maxBytes) {
       Interval interval = timeline.readInterval(nextOffset);
       checkState(
           interval.end().timestamp() > nextOffset, "offsets %s exceed the timeline", offsets);
       long untilTs = Math.min(interval.end().timestamp(), offsets.last());
       long untilVersion = interval.getVersion(untilTs);
-      while (nextOffset < untilTs && byteCount < maxBytes) {
+      while (nextOffset < untilTs && records.getHeapBytes() < maxBytes) {
         // A store need not have a commit at each version, or in each partition.
         SourceCommit commit = readCommit(untilVersion);
         if (commit.version() > version) {
-          byteCount += addRecords(commit, interval.getTimestamp(commit.version()), changes);
+          long timestamp = interval.getTimestamp(commit.version());
+          records.addCommit(commit, timestamp);
+          if (range.encloses(VersionRecords.RANGE)) {
+            records.addRecord(VersionRecords.createRecord(commit.version(), timestamp));
+          }
           version = commit.version();
         }
         nextOffset = version == untilVersion ? untilTs : interval.getTimestamp(version);
@@ -86,7 +86,7 @@ final class PartitionReader implements AutoCloseable {
       // The reader may have connected to a store that was replaced after these offsets were mapped.
       Timeline.checkOrigin(timeline.advanceTimeline(), offsets.first());
     }
-    return new ChangeBatch(offsets.first(), nextOffset, changes, /* decisions= */ null);
+    return records.toBatch(offsets.first(), nextOffset);
   }
 
   /** Returns the next commit up to {@code untilVersion}, or else one without writes there. */
@@ -110,30 +110,6 @@ final class PartitionReader implements AutoCloseable {
         result.version(),
         untilVersion);
     return result;
-  }
-
-  /** Returns the approximate heap size of the added records. */
-  private long addRecords(SourceCommit commit, long timestamp, List<Change> changes) {
-    int firstIndex = changes.size();
-    commit
-        .writes()
-        .forEach(
-            (key, value) -> {
-              checkState(
-                  key.size() > 0 && range.contains(key),
-                  "version %s of partition %s has a key that is empty or outside the partition",
-                  commit.version(),
-                  partition);
-              Lease lease = Lease.ofId(commit.leaseIds().getOrDefault(key, 0L));
-              changes.add(
-                  new Change(key, timestamp, value.orElse(null), value.isPresent() ? lease : null));
-            });
-    if (range.encloses(VersionRecords.RANGE)) {
-      changes.add(VersionRecords.createRecord(commit.version(), timestamp));
-    }
-    return changes.subList(firstIndex, changes.size()).stream()
-        .mapToLong(change -> change.getLogicalBytes() + RECORD_OVERHEAD_BYTES)
-        .sum();
   }
 
   @Override

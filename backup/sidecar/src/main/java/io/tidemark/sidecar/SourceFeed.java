@@ -7,6 +7,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.ChangeBatch;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Presents each partition of a source as a group with one region. Safety does not depend on the
@@ -39,6 +42,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   private final SourceStreams streams;
   private final PartitionAssignment assignment;
   private final LeaseRecorder leases;
+  private final Supplier<ProtocolVersion> activeVersion;
   private final StoredStreamReader storedStreams = new StoredStreamReader();
   private final StorageTimes storageTimes = new StorageTimes();
   private final ReaderPool readers = new ReaderPool();
@@ -54,10 +58,13 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     this.source = source;
     timeline = new Timeline(metadata, source, storageTimes);
     streams = new SourceStreams(metadata, source, timeline, storedStreams);
-    leases =
-        new LeaseRecorder(
-            source::readLeaseTtlSeconds, metadata.getClusterVersion()::getActiveVersion);
-    assignment = new PartitionAssignment(metadata, processName, source.listPartitions().size());
+    activeVersion = metadata.getClusterVersion()::getActiveVersion;
+    leases = new LeaseRecorder(source::readLeaseTtlSeconds, activeVersion);
+    assignment = new PartitionAssignment(metadata, processName);
+    assignment.updateElections(
+        IntStream.range(0, source.listPartitions().size())
+            .mapToObj(PartitionAssignment::toGroup)
+            .collect(Collectors.toSet()));
   }
 
   @Override
@@ -112,11 +119,17 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     int partition = PartitionAssignment.toPartition(group);
     ChangeBatch batch;
     try {
-      batch = readBatch(partition, offsets, maxBytes);
+      batch =
+          readers.readBatch(
+              group,
+              offsets,
+              maxBytes,
+              () -> new PartitionReader(source, timeline, partition, offsets.first()));
     } catch (HistoryUnavailableException e) {
       streams.failTasksThatNeed(group, offsets.first(), e);
       throw e;
     }
+    checkReadableByAllServers(batch);
     streams.recordReadOffset(batch.getNextOffset());
     long commitCount = batch.changes().stream().mapToLong(Change::commitTs).distinct().count();
     long byteCount = batch.changes().stream().mapToLong(Change::getLogicalBytes).sum();
@@ -124,22 +137,12 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     return batch.withChanges(leases.completeLeases(batch.changes()));
   }
 
-  private ChangeBatch readBatch(int partition, OffsetRange offsets, int maxBytes) {
-    PartitionReader reader =
-        readers
-            .takeReader(partition, offsets.first())
-            .orElseGet(() -> new PartitionReader(source, timeline, partition, offsets.first()));
-    try {
-      ChangeBatch batch = reader.readBatch(offsets, maxBytes);
-      if (reader.shouldReopen()) {
-        reader.close();
-      } else {
-        readers.returnReader(reader);
-      }
-      return batch;
-    } catch (RuntimeException e) {
-      reader.close();
-      throw e;
+  private void checkReadableByAllServers(ChangeBatch batch) {
+    if (!activeVersion.get().isAtLeast(ProtocolVersion.V4)
+        && (!batch.rangeDeletes().isEmpty()
+            || batch.changes().stream().anyMatch(change -> change.mergeOperator() != null))) {
+      throw new UnavailableException(
+          "merge records and range deletes wait until every server runs release 0.7.0 or later");
     }
   }
 

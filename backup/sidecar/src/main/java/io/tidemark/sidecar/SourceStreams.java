@@ -247,6 +247,10 @@ final class SourceStreams {
   }
 
   private void failTask(TaskRecord task, HistoryUnavailableException cause) {
+    failTask(registry, task, cause);
+  }
+
+  static void failTask(TaskRegistry registry, TaskRecord task, HistoryUnavailableException cause) {
     registry.failTask(
         task.getIncarnation(),
         "the source has lost history that the task needs: %s; start a new task"

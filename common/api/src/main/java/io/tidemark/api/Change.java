@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lease null unless the backup has recorded whether the key had one. Two copies of a version
  *     may differ in it, because a lease can end between their reads.
+ * @param mergeOperator null unless this is a merge record. {@code value} is then an operand, which
+ *     the operator of this name applies to the key's previous value.
  */
-public record Change(Key key, long commitTs, @Nullable ByteString value, @Nullable Lease lease) {
+public record Change(
+    Key key,
+    long commitTs,
+    @Nullable ByteString value,
+    @Nullable Lease lease,
+    @Nullable String mergeOperator) {
   /** The order of stored files: ascending by key, then newest version first. */
   public static final Comparator<Change> STORAGE_ORDER =
       (first, second) -> {
@@ -23,8 +30,16 @@ public record Change(Key key, long commitTs, @Nullable ByteString value, @Nullab
     this(key, commitTs, value, null);
   }
 
+  public Change(Key key, long commitTs, @Nullable ByteString value, @Nullable Lease lease) {
+    this(key, commitTs, value, lease, null);
+  }
+
+  public static Change ofMerge(Key key, long commitTs, String mergeOperator, ByteString operand) {
+    return new Change(key, commitTs, operand, null, mergeOperator);
+  }
+
   public Change withLease(@Nullable Lease newLease) {
-    return new Change(key, commitTs, value, newLease);
+    return new Change(key, commitTs, value, newLease, mergeOperator);
   }
 
   public static Change fromMessage(ChangeMessage message) {

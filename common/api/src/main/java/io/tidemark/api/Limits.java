@@ -1,6 +1,7 @@
 package io.tidemark.api;
 
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Size limits of the store. Each check throws {@link InvalidInputException}. */
 public final class Limits {
@@ -9,6 +10,11 @@ public final class Limits {
 
   /** The largest value in a backup. Other stores allow more than {@link #MAX_VALUE_BYTES}. */
   public static final int MAX_BACKUP_VALUE_BYTES = 16 << 20;
+
+  public static final int MAX_OPERATOR_NAME_BYTES = 16;
+
+  private static final Pattern OPERATOR_NAME =
+      Pattern.compile("[!-~]{1," + MAX_OPERATOR_NAME_BYTES + "}");
 
   public static final int MAX_TRANSACTION_KEYS = 100_000;
   public static final long MAX_TRANSACTION_BYTES = 64L << 20;
@@ -58,6 +64,15 @@ public final class Limits {
     int keyBytes = change.key().size();
     checkLimit("key", keyBytes, MAX_KEY_BYTES, "bytes");
     checkLimit("value", change.getLogicalBytes() - keyBytes, MAX_BACKUP_VALUE_BYTES, "bytes");
+    String operator = change.mergeOperator();
+    if (operator != null
+        && (change.value() == null
+            || keyBytes == 0
+            || !OPERATOR_NAME.matcher(operator).matches())) {
+      throw new InvalidInputException(
+          "merge needs a key, an operand and an operator name of 1 to %d visible ASCII characters; the name is '%s'"
+              .formatted(MAX_OPERATOR_NAME_BYTES, operator));
+    }
   }
 
   public static void checkTransactionSize(int keyCount, long byteCount) {

@@ -10,6 +10,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.OpenLock;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.api.feed.SnapshotPage;
 import io.tidemark.api.feed.Watermark;
 import java.util.Collections;
@@ -72,6 +73,11 @@ public final class FeedChecker {
     }
   }
 
+  /** As {@link #checkChange}, for the first key of {@code delete}. */
+  public void checkRangeDelete(GroupId group, RangeDelete delete) {
+    checkChange(group, new Change(delete.range().startKey(), delete.commitTs(), null));
+  }
+
   /** Checks a lock that {@code watermark} has passed. */
   public static void checkLock(Watermark watermark, OpenLock lock) {
     Change change = lock.toChange(lock.minCommitTs());
@@ -121,7 +127,8 @@ public final class FeedChecker {
   private static void checkNoConflict(Change first, Change second) {
     if (first.commitTs() == second.commitTs()
         && first.key().equals(second.key())
-        && !Objects.equals(first.value(), second.value())) {
+        && !(Objects.equals(first.value(), second.value())
+            && Objects.equals(first.mergeOperator(), second.mergeOperator()))) {
       throw new FeedViolationException(
           "two records of one key, both committed at %s, have different values"
               .formatted(Timestamps.format(first.commitTs())));
@@ -135,11 +142,22 @@ public final class FeedChecker {
       throw new FeedViolationException(
           "a snapshot page of group %s covers keys that were not requested".formatted(group));
     }
+    if (page.laterTs().orElse(snapshotTs) < snapshotTs) {
+      throw new FeedViolationException(
+          "a snapshot page of group %s is older than the snapshot".formatted(group));
+    }
     Key previousKey = null;
     for (Change change : page.changes()) {
       checkSize(change);
-      if (change.commitTs() > snapshotTs) {
+      if (page.laterTs().isPresent()) {
+        if (change.commitTs() != page.laterTs().getAsLong()) {
+          throw new FeedViolationException(group, change, "lacks the time of its snapshot page");
+        }
+      } else if (change.commitTs() > snapshotTs) {
         throw new FeedViolationException(group, change, "is newer than the snapshot");
+      }
+      if (change.mergeOperator() != null) {
+        throw new FeedViolationException(group, change, "is a merge record in a snapshot page");
       }
       if (!page.coveredRanges().contains(change.key())) {
         throw new FeedViolationException(group, change, "is outside its snapshot page's ranges");

@@ -19,10 +19,14 @@ import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.OpenLock;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.feed.WatermarkWithLocks;
+import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.RangeDeletes;
+import io.tidemark.archive.proto.RangeDeleteMessage;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.ReportCodec;
 import java.time.Duration;
@@ -276,6 +280,9 @@ public final class FlushRun {
         heapBytes += change.getLogicalBytes() + RECORD_OVERHEAD_BYTES;
       }
     }
+    for (RangeDelete delete : batch.rangeDeletes()) {
+      heapBytes += addRangeDelete(watermark.group(), delete, footer);
+    }
     if (batch.decisions() != null) {
       footer.getDecisionsBuilder(); // Present even if there is none.
       batch.decisions().stream()
@@ -283,6 +290,23 @@ public final class FlushRun {
           .forEach(decisions::add);
     }
     sealedOffsets.put(watermark.group(), new OffsetRange(sealed.first(), batch.getNextOffset()));
+    return heapBytes;
+  }
+
+  /**
+   * Adds the task's part of {@code delete}, which never has the version records. Returns its size.
+   */
+  private int addRangeDelete(GroupId group, RangeDelete delete, SegmentFooter.Builder footer) {
+    int heapBytes = 0;
+    if (delete.commitTs() > settings.startTs()) {
+      for (RangeDelete part :
+          delete.clipToRanges(settings.ranges().subtract(KeyRanges.of(VersionRecords.RANGE)))) {
+        feedChecker.checkRangeDelete(group, part);
+        RangeDeleteMessage message = RangeDeletes.encodeDelete(part);
+        footer.addRangeDeletes(message);
+        heapBytes += message.getSerializedSize() + RECORD_OVERHEAD_BYTES;
+      }
+    }
     return heapBytes;
   }
 

@@ -37,9 +37,10 @@ public final class BlockFileWriter {
   public static final short EXTENDED_VERSION = 3;
 
   /**
-   * The format version of a block file with a record of a lease, which needs protocol version 4.
+   * The format version of a block file with a lease state, a merge record, a range delete or a
+   * restorable time. It needs protocol version 4.
    */
-  static final short LEASE_VERSION = 4;
+  static final short LATEST_VERSION = 4;
 
   private static final SecureRandom FILE_IDS = new SecureRandom();
 
@@ -84,8 +85,8 @@ public final class BlockFileWriter {
               .formatted(Records.getCommitTs(block.getData(), offset)));
     }
     lastRecordOffset = offset;
-    if (Records.isLeaseRecorded(block.getData(), offset)) {
-      recordVersion = LEASE_VERSION;
+    if (Records.hasState(block.getData(), offset)) {
+      recordVersion = LATEST_VERSION;
     } else if (Records.getKeyLength(block.getData(), offset) == 0
         || Records.getValueLength(block.getData(), offset) > Limits.MAX_VALUE_BYTES) {
       recordVersion = Shorts.max(recordVersion, EXTENDED_VERSION);
@@ -151,12 +152,20 @@ public final class BlockFileWriter {
   }
 
   public SealedFile sealSnapshotFile(long snapshotTs, KeyRanges coveredRanges) {
+    return sealSnapshotFile(snapshotTs, coveredRanges, snapshotTs);
+  }
+
+  /**
+   * Seals a file whose pages were read at times from {@code snapshotTs} to {@code restorableTs}.
+   */
+  public SealedFile sealSnapshotFile(long snapshotTs, KeyRanges coveredRanges, long restorableTs) {
     return sealFile(
         FileFooter.newBuilder()
             .setSnapshot(
                 SnapshotFooter.newBuilder()
                     .setSnapshotTs(snapshotTs)
-                    .addAllCoveredRanges(coveredRanges.toMessages())));
+                    .addAllCoveredRanges(coveredRanges.toMessages())
+                    .setRestorableTs(restorableTs > snapshotTs ? restorableTs : 0)));
   }
 
   /** Seals a snapshot manifest, which is a block file without records. */
@@ -168,7 +177,9 @@ public final class BlockFileWriter {
                 SnapshotManifest.newBuilder()
                     .setSnapshotTs(snapshotTs)
                     .addAllTaskRanges(taskRanges.toMessages())
-                    .addAllFiles(files)));
+                    .addAllFiles(files)
+                    .setRestorableTs(
+                        files.stream().mapToLong(FileReference::getRestorableTs).max().orElse(0))));
   }
 
   /**
@@ -185,6 +196,12 @@ public final class BlockFileWriter {
     }
     FileFooter footer =
         footerBuilder.setIncarnation(incarnation.value()).addAllBlocks(blocks).build();
+    if (footer.getSegment().getRangeDeletesCount() > 0
+        || footer.getCompactedManifest().getRangeDeletesCount() > 0
+        || footer.getSnapshot().getRestorableTs() != 0
+        || footer.getManifest().getRestorableTs() != 0) {
+      recordVersion = LATEST_VERSION; // Release 0.6.0 would ignore the unknown field.
+    }
     byte[] encodedFooter = footer.toByteArray();
     checkState(
         encodedFooter.length <= BlockFileReader.MAX_FOOTER_BYTES,

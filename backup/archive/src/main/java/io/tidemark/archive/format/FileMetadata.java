@@ -13,6 +13,7 @@ public record FileMetadata(long fileId, long sizeBytes, FileFooter footer) {
         .setFileId(fileId)
         .setRecords(RecordSummaries.summarizeFile(footer))
         .addAllCoveredRanges(footer.getSnapshot().getCoveredRangesList())
+        .setRestorableTs(footer.getSnapshot().getRestorableTs())
         .build();
   }
 }

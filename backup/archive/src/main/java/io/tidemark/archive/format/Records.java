@@ -9,6 +9,7 @@ import io.tidemark.api.StateChecksum;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The encoding of one record: key length (2 bytes), value length plus one or zero for a delete (4),
  * commit timestamp (8), key, value. Integers are little-endian. Two high bits of the second field
  * say whether the key is known to have no lease, or has one. Its ID (8) and TTL (8) then follow.
+ * Their fourth state marks a merge record: the value is an operand, and the name of its operator
+ * follows (16, padded with zeros).
  *
  * <p>A record is self-contained, so readers compare, route and copy it in place, addressed by an
  * array and an offset, without decoding it into objects.
@@ -32,7 +35,11 @@ public final class Records {
   private static final int LEASE_UNRECORDED = 0;
   private static final int LEASE_ABSENT = 1;
   private static final int LEASE_PRESENT = 2;
-  private static final int LEASE_BYTES = 2 * Long.BYTES;
+  private static final int MERGE = 3;
+
+  /** The size of a lease, and of the name of an operator. */
+  private static final int SUFFIX_BYTES = 2 * Long.BYTES;
+
   private static final VarHandle UINT16 = createView(char[].class);
   private static final VarHandle INT32 = createView(int[].class);
   private static final VarHandle INT64 = createView(long[].class);
@@ -79,7 +86,22 @@ public final class Records {
     return lease.isNone() ? LEASE_ABSENT : LEASE_PRESENT;
   }
 
-  static boolean isLeaseRecorded(byte[] data, int offset) {
+  public static boolean isMerge(byte[] data, int offset) {
+    return getLeaseState(data, offset) == MERGE;
+  }
+
+  /** Returns the name of the operator of a merge record. */
+  public static String decodeOperatorName(byte[] data, int offset) {
+    return new String(data, getValueEnd(data, offset), SUFFIX_BYTES, StandardCharsets.US_ASCII)
+        .trim();
+  }
+
+  private static int getState(Change change) {
+    return change.mergeOperator() == null ? getLeaseState(change.lease()) : MERGE;
+  }
+
+  /** Returns whether the record has a lease state or is a merge record. */
+  static boolean hasState(byte[] data, int offset) {
     return getLeaseState(data, offset) != LEASE_UNRECORDED;
   }
 
@@ -89,7 +111,7 @@ public final class Records {
 
   private static @Nullable Lease decodeLease(byte[] data, int offset) {
     return switch (getLeaseState(data, offset)) {
-      case LEASE_UNRECORDED -> null;
+      case LEASE_UNRECORDED, MERGE -> null;
       case LEASE_ABSENT -> Lease.NONE;
       default -> {
         int leaseOffset = getValueEnd(data, offset);
@@ -99,8 +121,13 @@ public final class Records {
     };
   }
 
-  /** Of two copies of a version, the one with the higher rank says more about its lease. */
-  public static long getLeaseRank(byte[] data, int offset) {
+  /**
+   * Of two copies of a version, the one with the higher rank says more about its value or lease.
+   */
+  public static long getCopyRank(byte[] data, int offset) {
+    if (isMerge(data, offset)) {
+      return -1;
+    }
     Lease lease = decodeLease(data, offset);
     return getLeaseState(lease) + (lease == null ? 0 : lease.ttlSeconds());
   }
@@ -111,13 +138,13 @@ public final class Records {
 
   /** Returns the encoded size of the record, header included. */
   public static int getSize(byte[] data, int offset) {
-    int leaseBytes = getLeaseState(data, offset) == LEASE_PRESENT ? LEASE_BYTES : 0;
-    return getValueEnd(data, offset) - offset + leaseBytes;
+    int suffixBytes = getLeaseState(data, offset) >= LEASE_PRESENT ? SUFFIX_BYTES : 0;
+    return getValueEnd(data, offset) - offset + suffixBytes;
   }
 
   static int getSize(Change change) {
-    int leaseBytes = getLeaseState(change.lease()) == LEASE_PRESENT ? LEASE_BYTES : 0;
-    return HEADER_BYTES + change.getLogicalBytes() + leaseBytes;
+    int suffixBytes = getState(change) >= LEASE_PRESENT ? SUFFIX_BYTES : 0;
+    return HEADER_BYTES + change.getLogicalBytes() + suffixBytes;
   }
 
   public static byte[] copyKey(byte[] data, int offset) {
@@ -171,9 +198,20 @@ public final class Records {
         : Long.compare(getCommitTs(second, secondOffset), getCommitTs(first, firstOffset));
   }
 
-  /** Returns whether both records are deletes or have the same value. Leases may differ. */
-  public static boolean haveEqualValues(
+  /**
+   * Returns whether two records of one key and timestamp agree. Their leases may differ, and a put
+   * may stand for a merge record, whose result it is.
+   */
+  public static boolean areConsistentCopies(
       byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    if (isMerge(first, firstOffset) != isMerge(second, secondOffset)) {
+      return !isDelete(first, firstOffset) && !isDelete(second, secondOffset);
+    }
+    if (isMerge(first, firstOffset)
+        && !decodeOperatorName(first, firstOffset)
+            .equals(decodeOperatorName(second, secondOffset))) {
+      return false;
+    }
     return getValueTag(first, firstOffset) == getValueTag(second, secondOffset)
         && Arrays.equals(
             first,
@@ -214,7 +252,8 @@ public final class Records {
         isDelete(data, offset)
             ? null
             : ByteString.copyFrom(data, getValueOffset(data, offset), getValueLength(data, offset)),
-        decodeLease(data, offset));
+        decodeLease(data, offset),
+        isMerge(data, offset) ? decodeOperatorName(data, offset) : null);
   }
 
   /** Returns copies of all records of {@code block}. */
@@ -233,14 +272,17 @@ public final class Records {
     int valueTag = value == null ? 0 : value.size() + 1;
 
     UINT16.set(data, offset, (char) key.length);
-    INT32.set(
-        data, offset + VALUE_TAG_OFFSET, (getLeaseState(lease) << LEASE_STATE_SHIFT) | valueTag);
+    INT32.set(data, offset + VALUE_TAG_OFFSET, (getState(change) << LEASE_STATE_SHIFT) | valueTag);
     INT64.set(data, offset + COMMIT_TS_OFFSET, change.commitTs());
     System.arraycopy(key, 0, data, getKeyOffset(offset), key.length);
     if (value != null) {
       value.copyTo(data, getKeyOffset(offset) + key.length);
     }
-    if (lease != null && !lease.isNone()) {
+    String operator = change.mergeOperator();
+    if (operator != null) {
+      byte[] name = Arrays.copyOf(operator.getBytes(StandardCharsets.US_ASCII), SUFFIX_BYTES);
+      System.arraycopy(name, 0, data, getValueEnd(data, offset), SUFFIX_BYTES);
+    } else if (lease != null && !lease.isNone()) {
       INT64.set(data, getValueEnd(data, offset), lease.id());
       INT64.set(data, getValueEnd(data, offset) + Long.BYTES, lease.ttlSeconds());
     }
@@ -253,7 +295,7 @@ public final class Records {
       int keyLength = getKeyLength(data, offset);
       int valueTag = getValueTag(data, offset);
       if (keyLength > Limits.MAX_KEY_BYTES
-          || getLeaseState(data, offset) > LEASE_PRESENT
+          || (getLeaseState(data, offset) >= MERGE && (!isMerge(data, offset) || valueTag == 0))
           || valueTag > Limits.MAX_BACKUP_VALUE_BYTES + 1) {
         return false;
       }

@@ -36,11 +36,11 @@ record Trailer(long fileId, int footerBytes, boolean isEncrypted, short formatVe
       throw new DamagedObjectException(name, "is truncated or has a corrupt trailer");
     }
     if (trailer.formatVersion < BLOCK_FILE_VERSION
-        || trailer.formatVersion > BlockFileWriter.LEASE_VERSION) {
+        || trailer.formatVersion > BlockFileWriter.LATEST_VERSION) {
       throw new TidemarkException(
           "object %s has format version %d; this release reads versions %d to %d"
               .formatted(
-                  name, trailer.formatVersion, BLOCK_FILE_VERSION, BlockFileWriter.LEASE_VERSION));
+                  name, trailer.formatVersion, BLOCK_FILE_VERSION, BlockFileWriter.LATEST_VERSION));
     }
     return trailer;
   }

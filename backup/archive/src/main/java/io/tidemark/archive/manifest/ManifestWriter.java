@@ -32,6 +32,7 @@ public final class ManifestWriter {
   private final List<FileReference> pages = new ArrayList<>();
   private final List<FileReference> files = new ArrayList<>();
   private long bufferedBytes;
+  private long restorableTs;
   private @Nullable FileReference lastFile;
 
   /** {@code uploader} stores a page under the given name. */
@@ -60,6 +61,7 @@ public final class ManifestWriter {
     files.add(file);
     bufferedBytes += file.getSerializedSize();
     lastFile = file;
+    restorableTs = Math.max(restorableTs, file.getRestorableTs());
   }
 
   /** Stores the last page, and returns the manifest for the caller to store. */
@@ -72,7 +74,8 @@ public final class ManifestWriter {
         SnapshotManifest.newBuilder()
             .setSnapshotTs(snapshotTs)
             .addAllTaskRanges(taskRanges.toMessages())
-            .addAllPages(pages);
+            .addAllPages(pages)
+            .setRestorableTs(restorableTs);
     return writerSupplier
         .get()
         .sealFile(FileFooter.newBuilder().setManifest(manifest), BlockFileWriter.EXTENDED_VERSION);

@@ -29,6 +29,7 @@ public final class StoredManifest {
   private final BackupLayout layout;
   private final Encryption encryption;
   private final long snapshotTs;
+  private final long restorableTs;
   private final KeyRanges taskRanges;
   private final List<FileReference> inlineFiles;
   private final List<FileReference> pages;
@@ -42,6 +43,7 @@ public final class StoredManifest {
     this.layout = layout;
     this.encryption = encryption;
     snapshotTs = root.getSnapshotTs();
+    restorableTs = Math.max(snapshotTs, root.getRestorableTs());
     taskRanges = KeyRanges.fromMessages(root.getTaskRangesList());
     inlineFiles =
         root.getFilesList().stream()
@@ -69,6 +71,13 @@ public final class StoredManifest {
 
   public long getSnapshotTs() {
     return snapshotTs;
+  }
+
+  /**
+   * Returns the time of the latest page. With the log, the snapshot gives every state from then.
+   */
+  public long getRestorableTs() {
+    return restorableTs;
   }
 
   public KeyRanges getTaskRanges() {

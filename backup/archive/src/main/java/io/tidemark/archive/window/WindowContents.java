@@ -1,5 +1,6 @@
 package io.tidemark.archive.window;
 
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import java.time.Duration;
@@ -19,6 +20,17 @@ public final class WindowContents {
         .addSnapshots(
             SnapshotEntry.newBuilder().setSnapshotTs(startTs).setManifestName(baseManifestName))
         .build();
+  }
+
+  /**
+   * Returns the earliest restorable time, which is not before the last page of the first snapshot.
+   */
+  public static long getEarliestTs(Window window) {
+    return window.getSnapshotsCount() == 0
+        ? window.getEarliestTs()
+        : Math.max(
+            window.getEarliestTs(),
+            BackupLayout.parseRestorableTs(window.getSnapshots(0).getManifestName()));
   }
 
   /** Records {@code retention}, which is empty to keep everything. */

@@ -13,11 +13,15 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Lease;
 import io.tidemark.api.Limits;
 import io.tidemark.api.feed.Decision;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.DecisionBlock;
 import io.tidemark.archive.proto.DecisionSummary;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.RangeDeleteMessage;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.storage.ObjectStores;
@@ -86,6 +90,46 @@ class BlockFileTest {
     assertThat(Trailer.decodeTrailer(NAME, content).formatVersion()).isEqualTo((short) 4);
     assertThat(Trailer.decodeTrailer(NAME, sealFile(List.of(PUT), Encryption.NONE)).formatVersion())
         .isEqualTo((short) 1);
+  }
+
+  @Test
+  void storesMergeRecordsInFormatVersion4() throws IOException {
+    Change merge = Change.ofMerge(Key.ofUtf8("a"), 7, "op/1", ByteString.copyFromUtf8("x"));
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "0100"
+                    + "02000060"
+                    + "0700000000000000"
+                    + "61"
+                    + "78"
+                    + "6f702f31"
+                    + "00".repeat(12));
+
+    byte[] content = sealFile(List.of(merge), Encryption.NONE);
+
+    assertThat(openFile(content, Encryption.NONE).readBlocks(0, 1).next()).isEqualTo(stored);
+    assertThat(Records.decodeChanges(stored)).containsExactly(merge);
+    assertThat(Trailer.decodeTrailer(NAME, content).formatVersion()).isEqualTo((short) 4);
+  }
+
+  /** Release 0.6.0 would ignore the field, and restore the deleted keys. */
+  @Test
+  void storesRangeDeletesInFormatVersion4() throws IOException {
+    byte[] stored =
+        HexFormat.of().parseHex("0a06" + "0a0161" + "120162" + "11" + "0700000000000000");
+    RangeDeleteMessage delete =
+        RangeDeletes.encodeDelete(new RangeDelete(KeyRange.ofUtf8("a", "b"), 7));
+    assertThat(delete.toByteArray()).isEqualTo(stored);
+
+    for (FileFooter.Builder footer :
+        List.of(
+            FileFooter.newBuilder().setSegment(SegmentFooter.newBuilder().addRangeDeletes(delete)),
+            FileFooter.newBuilder()
+                .setCompactedManifest(CompactedManifest.newBuilder().addRangeDeletes(delete)))) {
+      byte[] content = new BlockFileWriter(INCARNATION, Encryption.NONE).sealFile(footer).content();
+      assertThat(Trailer.decodeTrailer(NAME, content).formatVersion()).isEqualTo((short) 4);
+    }
   }
 
   @Test

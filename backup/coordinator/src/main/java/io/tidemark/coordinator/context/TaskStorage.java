@@ -8,6 +8,7 @@ import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.FinalCheckpoint;
+import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.WriteKeySelector;
@@ -117,8 +118,13 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
   /** Returns the earliest restorable time, which truncation raises. */
   public long readEarliestTs() {
     return StoredWindow.readWindow(store, getLayout())
-        .map(stored -> stored.window().getEarliestTs())
-        .orElse(spec.startTs());
+        .map(stored -> WindowContents.getEarliestTs(stored.window()))
+        .orElseGet(
+            () ->
+                Math.max(
+                    spec.startTs(),
+                    BackupLayout.parseRestorableTs(
+                        readCheckpoint().publication().map(Publication::snapshot).orElse(""))));
   }
 
   public AuditLog openAuditLog() {

@@ -213,6 +213,12 @@ final class SnapshotFileSet {
    */
   static String storeManifest(
       ObjectStore store, BackupLayout layout, long snapshotTs, SealedFile manifest) {
+    long restorableTs = manifest.metadata().footer().getManifest().getRestorableTs();
+    if (restorableTs != 0) {
+      String timedName = layout.generateManifestName(snapshotTs, restorableTs);
+      store.putImmutable(timedName, manifest.content());
+      return timedName;
+    }
     String name = layout.getManifestName(snapshotTs);
     return switch (store.createObject(name, manifest.content())) {
       case WriteResult.Accepted _ -> name;

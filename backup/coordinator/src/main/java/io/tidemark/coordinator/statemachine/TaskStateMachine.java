@@ -3,6 +3,7 @@ package io.tidemark.coordinator.statemachine;
 import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.Lifecycle;
@@ -363,6 +364,9 @@ public final class TaskStateMachine {
         || !currentBarrier.admitsTimestamp(minimumTs.getAsLong())
         || !pacer.shouldPublish(checkpoint.findCheckpointTs(), minimumTs.getAsLong(), nowNanos)) {
       return Optional.empty();
+    }
+    if (minimumTs.getAsLong() < BackupLayout.parseRestorableTs(manifest.get())) {
+      return Optional.empty(); // The log has not reached the last page of the snapshot.
     }
     var publication =
         new Publication(

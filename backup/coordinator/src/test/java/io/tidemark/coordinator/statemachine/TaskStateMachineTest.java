@@ -135,6 +135,27 @@ class TaskStateMachineTest {
   }
 
   @Test
+  void publishesNoTimeBeforeTheLastPageOfTheSnapshot() {
+    var _ = claimCheckpoint();
+    var _ =
+        handleEvents(
+            new LineagesRecovered(NO_BARRIER, List.of()),
+            new TaskEvent.SnapshotCompleted(MANIFEST + "-from-" + (FLUSH_TS + 1)));
+    var _ = reportSegments(createSegment(0, 0, 4));
+
+    assertThat(findObject("log/0"))
+        .noneMatch(
+            effect ->
+                effect instanceof WriteCheckpoint write
+                    && write.transition() instanceof Transition.Publish);
+
+    flushTs = FLUSH_TS + 1;
+    var _ = reportSegments(createSegment(0, 0, 4), createSegment(1, 4, 9));
+    var _ = completeWrite(findObject("log/1"));
+    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS + 1);
+  }
+
+  @Test
   void publishesOnlyAfterFindingEverySegmentOfAReport() {
     startRunning(NO_BARRIER);
 

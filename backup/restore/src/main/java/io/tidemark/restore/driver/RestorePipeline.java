@@ -6,10 +6,12 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.StateChecksum;
+import io.tidemark.api.Timestamps;
 import io.tidemark.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.proto.FinishSortResponse;
@@ -83,6 +85,11 @@ final class RestorePipeline implements AutoCloseable {
     var scan = new BackupScan(point.backup(), point.ranges(), workers, observer);
     DeferredFiles deferredFiles =
         scan.scanState(point.timestamp(), bytes -> shouldDefer(bytes, point.ranges()));
+    if (!scan.listRangeDeletes().isEmpty()) {
+      throw new InvalidInputException(
+          "the target cannot apply the backup's range delete committed at %s; restore with --target, or use export"
+              .formatted(Timestamps.format(scan.listRangeDeletes().getFirst().commitTs())));
+    }
     List<KeySample> samples = new ArrayList<>(deferredFiles.listSamples());
     listener.onProgress(Stage.SORTING, 0);
     Map<String, FinishSortResponse> responses = workers.finishSort();

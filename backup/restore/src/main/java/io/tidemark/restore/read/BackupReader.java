@@ -12,6 +12,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.ReplayState;
@@ -24,11 +25,14 @@ import io.tidemark.restore.scan.StateSlices;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.sort.StateResolver;
 import io.tidemark.restore.sort.VersionPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -44,7 +48,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@code ranges} argument is interpreted by {@link Backup#selectRanges}.
  */
 public final class BackupReader {
+  /** What a compacted log needs besides its records. */
+  public record ScannedLog(ReplayState replayState, List<RangeDelete> rangeDeletes) {}
+
   private static final int PAGES_PER_THREAD = 4;
+  private static final int RESOLVED_PAGE_BYTES = 32 << 10;
 
   /** A sort's index and its number of open files stay small beside its buffers up to this ratio. */
   private static final int SLICE_BYTES_PER_MEMORY_BYTE = 16;
@@ -83,9 +91,12 @@ public final class BackupReader {
     sortSlices(
         timestamp,
         ranges,
-        sorter -> {
+        (sorter, rangeDeletes) -> {
           sorter.consolidateRuns();
-          Streams.stream(sorter.readBlocks(KeyRange.ALL))
+          Streams.stream(
+                  rangeDeletes.isEmpty() && !sorter.hasMergeRecords()
+                      ? sorter.readBlocks(KeyRange.ALL)
+                      : openStateCursor(sorter, rangeDeletes).readLiveBlocks(RESOLVED_PAGE_BYTES))
               .gather(
                   Gatherers.mapConcurrent(
                       PAGES_PER_THREAD * resources.threadCount(),
@@ -99,6 +110,11 @@ public final class BackupReader {
         });
   }
 
+  private RecordCursor openStateCursor(
+      ExternalSorter sorter, NavigableSet<RangeDelete> rangeDeletes) {
+    return sorter.openCursor(KeyRange.ALL).withResolver(new StateResolver(rangeDeletes, resources));
+  }
+
   /** Returns the version that the source had at {@code timestamp}, if an adapter connected it. */
   public OptionalLong findSourceVersion(long timestamp) {
     // A child backs up an embedded store, and only inherits the last record of its parent's source.
@@ -108,7 +124,10 @@ public final class BackupReader {
     }
     checkVersionOrder(timestamp);
     try (ExternalSorter sorter =
-        sortVersions(KeyRanges.of(VersionRecords.RANGE), scan -> scan.scanState(timestamp))) {
+        sortVersions(
+            KeyRanges.of(VersionRecords.RANGE),
+            new TreeSet<>(),
+            scan -> scan.scanState(timestamp))) {
       RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
       return cursor.advanceLiveRecord()
           ? OptionalLong.of(VersionRecords.parseVersion(cursor.decodeChange()))
@@ -129,24 +148,30 @@ public final class BackupReader {
     sortSlices(
         timestamp,
         ranges,
-        sorter -> checksums.add(sorter.openCursor(KeyRange.ALL).computeChecksum()));
+        (sorter, rangeDeletes) ->
+            checksums.add(openStateCursor(sorter, rangeDeletes).computeChecksum()));
     return checksums.stream().reduce(StateChecksum.EMPTY, StateChecksum::plus);
   }
 
   /**
-   * Passes {@code reader} a readable sorter for each slice, in key order, with the newest version
-   * of each key at {@code timestamp}, deletes included.
+   * Passes {@code reader} a readable sorter for each slice, in key order, with the merge chain of
+   * each key at {@code timestamp}, deletes included, and the range deletes that apply to it.
    */
-  private void sortSlices(long timestamp, KeyRanges ranges, Consumer<ExternalSorter> reader) {
+  private void sortSlices(
+      long timestamp,
+      KeyRanges ranges,
+      BiConsumer<ExternalSorter, NavigableSet<RangeDelete>> reader) {
     checkVersionOrder(timestamp);
     List<KeyRanges> slices =
         backup.readWithCurrentWindow(
             current ->
                 StateSlices.splitRanges(
                     current, timestamp, current.selectRanges(ranges), sliceBytes));
+    NavigableSet<RangeDelete> rangeDeletes = new TreeSet<>();
     if (slices.size() == 1) {
-      try (ExternalSorter sorter = sortVersions(ranges, scan -> scan.scanState(timestamp))) {
-        reader.accept(sorter);
+      try (ExternalSorter sorter =
+          sortVersions(ranges, rangeDeletes, scan -> scan.scanState(timestamp))) {
+        reader.accept(sorter, rangeDeletes);
       }
       return;
     }
@@ -155,23 +180,30 @@ public final class BackupReader {
     try (ExternalSorter recent =
         sortVersions(
             ranges,
+            rangeDeletes,
             scan -> scan.scanLog(baseTs, timestamp, BackupScan.Strictness.NEEDED_OBJECTS))) {
       recent.consolidateRuns();
       for (KeyRanges slice : slices) {
-        try (ExternalSorter sorter = sortVersions(slice, scan -> scan.scanState(baseTs))) {
+        NavigableSet<RangeDelete> sliceDeletes = new TreeSet<>(rangeDeletes);
+        try (ExternalSorter sorter =
+            sortVersions(slice, sliceDeletes, scan -> scan.scanState(baseTs))) {
           sorter.addRun(List.of(recent.readBlocks(slice.getSpan())));
-          reader.accept(sorter);
+          reader.accept(sorter, sliceDeletes);
         }
       }
     }
   }
 
-  private ExternalSorter sortVersions(KeyRanges ranges, Consumer<BackupScan> steps) {
+  /** Adds the range deletes that {@code steps} finds to {@code rangeDeletes}. */
+  private ExternalSorter sortVersions(
+      KeyRanges ranges, Set<RangeDelete> rangeDeletes, Consumer<BackupScan> steps) {
     return backup.readWithCurrentWindow(
         current ->
             fillSorter(
-                VersionPolicy.NEWEST,
-                sorter -> runScan(current, ranges, sorter::addSequence, steps)));
+                VersionPolicy.MERGE_CHAIN,
+                sorter ->
+                    rangeDeletes.addAll(
+                        runScan(current, ranges, sorter::addSequence, steps).listRangeDeletes())));
   }
 
   /**
@@ -179,29 +211,58 @@ public final class BackupReader {
    * consumer}, as sorted sequences of blocks from any thread. They are proven complete only when it
    * returns the replay state for the compacted log that they become.
    */
-  public ReplayState scanUncompactedLog(long untilTs, Consumer<List<byte[]>> consumer) {
+  public ScannedLog scanUncompactedLog(long untilTs, Consumer<List<byte[]>> consumer) {
     ReplayState.Builder state = ReplayState.newBuilder();
-    runScan(
-        backup, KeyRanges.ALL, consumer, scan -> state.mergeFrom(scan.scanUncompactedLog(untilTs)));
-    return state.build();
+    BackupScan finished =
+        runScan(
+            backup,
+            KeyRanges.ALL,
+            consumer,
+            scan -> state.mergeFrom(scan.scanUncompactedLog(untilTs)));
+    return new ScannedLog(state.build(), finished.listRangeDeletes());
   }
 
   /**
    * Passes every write with {@code afterTs < commitTs <= untilTs} to {@code consumer}, ordered by
-   * commit timestamp and then by key.
+   * commit timestamp and then by key. It throws at a range delete.
    */
   public void exportChanges(
       long afterTs, long untilTs, KeyRanges ranges, Consumer<Change> consumer) {
+    exportChanges(
+        afterTs,
+        untilTs,
+        ranges,
+        consumer,
+        delete -> {
+          throw new InvalidInputException(
+              "cannot list the keys that the range delete committed at %s has erased"
+                  .formatted(Timestamps.format(delete.commitTs())));
+        });
+  }
+
+  /** Also passes each range delete to {@code deleteConsumer}, before the writes of its commit. */
+  public void exportChanges(
+      long afterTs,
+      long untilTs,
+      KeyRanges ranges,
+      Consumer<Change> consumer,
+      Consumer<RangeDelete> deleteConsumer) {
     checkInterval(backup, afterTs, untilTs);
     new VersionHistory(backup, resources).checkInterval(afterTs, untilTs);
-    try (ExternalSorter sorter = sortChanges(afterTs, untilTs, ranges)) {
-      CommitOrder.forEachWrite(sorter, consumer);
+    NavigableSet<RangeDelete> rangeDeletes = new TreeSet<>();
+    try (ExternalSorter sorter = sortChanges(afterTs, untilTs, ranges, rangeDeletes)) {
+      CommitOrder.forEachWrite(sorter, rangeDeletes, consumer, deleteConsumer);
     }
   }
 
-  /** Returns the proven writes of a period in {@link CommitOrder}, with any version records. */
-  ExternalSorter sortChanges(long afterTs, long untilTs, KeyRanges ranges) {
-    return backup.readWithCurrentWindow(current -> sortChanges(current, afterTs, untilTs, ranges));
+  /**
+   * Returns the proven writes of a period in {@link CommitOrder}, with any version records, and
+   * adds its range deletes to {@code rangeDeletes}.
+   */
+  ExternalSorter sortChanges(
+      long afterTs, long untilTs, KeyRanges ranges, Set<RangeDelete> rangeDeletes) {
+    return backup.readWithCurrentWindow(
+        current -> sortChanges(current, afterTs, untilTs, ranges, rangeDeletes));
   }
 
   /** Returns the records of {@code blocks} in {@link CommitOrder}. */
@@ -215,7 +276,7 @@ public final class BackupReader {
 
   /**
    * As {@link #exportChanges}, with the value that each write replaced, or null if the key was
-   * absent. It also reads the state at {@code afterTs}.
+   * absent. It also reads the state at {@code afterTs}. It refuses merge records and range deletes.
    */
   public void exportChangesWithPreviousValues(
       long afterTs,
@@ -247,44 +308,61 @@ public final class BackupReader {
     return fillSorter(
         VersionPolicy.ALL,
         sorter -> {
-          runScan(current, ranges, sorter::addSequence, scan -> scan.scanState(afterTs));
-          runScan(
-              current,
-              ranges,
-              sorter::addSequence,
-              scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS));
+          List<RangeDelete> rangeDeletes =
+              new ArrayList<>(
+                  runScan(current, ranges, sorter::addSequence, scan -> scan.scanState(afterTs))
+                      .listRangeDeletes());
+          rangeDeletes.addAll(
+              runScan(
+                      current,
+                      ranges,
+                      sorter::addSequence,
+                      scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS))
+                  .listRangeDeletes());
+          if (!rangeDeletes.isEmpty()) {
+            throw new InvalidInputException(
+                "--previous cannot show the values of %s, which a range delete has erased at %s; omit it, or use export"
+                    .formatted(
+                        rangeDeletes.getFirst().range(),
+                        Timestamps.format(rangeDeletes.getFirst().commitTs())));
+          }
         });
   }
 
-  private ExternalSorter sortChanges(Backup current, long afterTs, long untilTs, KeyRanges ranges) {
+  private ExternalSorter sortChanges(
+      Backup current, long afterTs, long untilTs, KeyRanges ranges, Set<RangeDelete> rangeDeletes) {
     checkInterval(current, afterTs, untilTs);
     return fillSorter(
         VersionPolicy.ALL,
         sorter ->
-            runScan(
-                current,
-                ranges,
-                blocks -> sorter.addSequence(List.of(CommitOrder.prefixKeys(blocks))),
-                scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS)));
+            rangeDeletes.addAll(
+                runScan(
+                        current,
+                        ranges,
+                        blocks -> sorter.addSequence(List.of(CommitOrder.prefixKeys(blocks))),
+                        scan ->
+                            scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS))
+                    .listRangeDeletes()));
   }
 
   /**
    * Passes the versions with {@code afterTs < commitTs <= untilTs} to {@code consumer}, as {@link
-   * #scanUncompactedLog} does, with exactly this window.
+   * #scanUncompactedLog} does, with exactly this window. Returns the range deletes of those times.
    */
-  public void scanLog(
+  public List<RangeDelete> scanLog(
       long afterTs, long untilTs, KeyRanges ranges, Consumer<List<byte[]>> consumer) {
-    runScan(
-        backup,
-        ranges,
-        consumer,
-        scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS));
+    return runScan(
+            backup,
+            ranges,
+            consumer,
+            scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS))
+        .listRangeDeletes();
   }
 
   /** Reads and proves what a restore to {@code timestamp} needs, with exactly this window. */
   @CanIgnoreReturnValue
   public ScanTotals proveState(long timestamp, KeyRanges ranges) {
-    return runScan(backup, ranges, _ -> {}, scan -> scan.scanState(timestamp));
+    return runScan(backup, ranges, _ -> {}, scan -> scan.scanState(timestamp)).getTotals();
   }
 
   /** Throws {@link InvalidInputException} unless the times are in order and in the window. */
@@ -310,8 +388,8 @@ public final class BackupReader {
     }
   }
 
-  @CanIgnoreReturnValue
-  private ScanTotals runScan(
+  /** Returns the finished scan. */
+  private BackupScan runScan(
       Backup current,
       KeyRanges ranges,
       Consumer<List<byte[]>> consumer,
@@ -319,7 +397,7 @@ public final class BackupReader {
     try (var scanner = new LocalFileScanner(current, resources, consumer)) {
       var scan = new BackupScan(current, current.selectRanges(ranges), scanner, ScanObserver.NONE);
       steps.accept(scan);
-      return scan.getTotals();
+      return scan;
     }
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
@@ -21,8 +22,10 @@ import io.tidemark.restore.sort.SortResources;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +99,7 @@ public final class ChangeFollower implements AutoCloseable {
    * @throws io.tidemark.api.DamagedBackupException if a published time cannot be proven
    * @throws InvalidInputException if the writes after the resolved time have expired
    */
-  public boolean readNextPeriod(Consumer<Change> consumer) {
+  public boolean readNextPeriod(Consumer<Change> consumer, Consumer<RangeDelete> deleteConsumer) {
     if (resolvedTs >= periods.getFirst().toTs()) {
       closeTail();
       periods.removeFirst();
@@ -121,10 +124,15 @@ public final class ChangeFollower implements AutoCloseable {
             ? Optional.empty()
             : tail.readNextPeriod(checkpoint.publication().orElseThrow(), limitTs);
     if (period.isPresent()) {
-      deliverWrites(sortBlocks(period.get().blocks()), period.get().untilTs(), consumer);
+      deliverWrites(
+          sortBlocks(period.get().blocks()),
+          new TreeSet<>(period.get().rangeDeletes()),
+          period.get().untilTs(),
+          consumer,
+          deleteConsumer);
     } else {
       closeTail();
-      scanPeriod(limitTs, consumer);
+      scanPeriod(limitTs, consumer, deleteConsumer);
     }
     return true;
   }
@@ -153,28 +161,34 @@ public final class ChangeFollower implements AutoCloseable {
   }
 
   /** Reads up to the end of one compacted log, or to {@code limitTs}, without an earlier proof. */
-  private void scanPeriod(long limitTs, Consumer<Change> consumer) {
+  private void scanPeriod(
+      long limitTs, Consumer<Change> consumer, Consumer<RangeDelete> deleteConsumer) {
     Backup backup = openBackup(getLayout());
     long untilTs =
         backup.window().getCompactedLogsList().stream()
             .mapToLong(CompactedLogEntry::getUntilTs)
             .filter(logEndTs -> logEndTs > resolvedTs)
             .reduce(limitTs, Math::min);
-    deliverWrites(
+    NavigableSet<RangeDelete> rangeDeletes = new TreeSet<>();
+    ExternalSorter writes =
         new BackupReader(backup, resources)
-            .sortChanges(resolvedTs, untilTs, addVersionRange(backup)),
-        untilTs,
-        consumer);
+            .sortChanges(resolvedTs, untilTs, addVersionRange(backup), rangeDeletes);
+    deliverWrites(writes, rangeDeletes, untilTs, consumer, deleteConsumer);
   }
 
   private ExternalSorter sortBlocks(List<byte[]> blocks) {
     return new BackupReader(periods.getFirst().backup(), resources).sortBlocksByCommitTs(blocks);
   }
 
-  private void deliverWrites(ExternalSorter writes, long untilTs, Consumer<Change> consumer) {
+  private void deliverWrites(
+      ExternalSorter writes,
+      NavigableSet<RangeDelete> rangeDeletes,
+      long untilTs,
+      Consumer<Change> consumer,
+      Consumer<RangeDelete> deleteConsumer) {
     try (writes) {
       OptionalLong version = checkVersionOrder(writes, untilTs);
-      CommitOrder.forEachWrite(writes, consumer);
+      CommitOrder.forEachWrite(writes, rangeDeletes, consumer, deleteConsumer);
       lastVersion = version;
       resolvedTs = untilTs;
     }

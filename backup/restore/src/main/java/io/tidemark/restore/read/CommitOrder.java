@@ -3,15 +3,20 @@ package io.tidemark.restore.read;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Change;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.Records;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.RecordCursor;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -39,13 +44,18 @@ final class CommitOrder {
     while (write != null) {
       Change next = versions.advanceRecord() ? versions.decodeChange() : null;
       if (write.commitTs() > afterTs) {
+        Change previous = next != null && next.key().equals(write.key()) ? next : null;
+        if (write.mergeOperator() != null
+            || (previous != null && previous.mergeOperator() != null)) {
+          throw new InvalidInputException(
+              "--previous cannot show the values of key '%s', which has merge records; omit it, or use export"
+                  .formatted(write.key()));
+        }
         Change prefixed = addPrefix(write);
         batch.addChange(prefixed);
         batch.addChange(
             new Change(
-                prefixed.key(),
-                write.commitTs() - 1,
-                next != null && next.key().equals(write.key()) ? next.value() : null));
+                prefixed.key(), write.commitTs() - 1, previous == null ? null : previous.value()));
       }
       if (batch.getSize() >= BATCH_BYTES || (next == null && !batch.isEmpty())) {
         output.addSequence(
@@ -56,14 +66,26 @@ final class CommitOrder {
     }
   }
 
-  /** Passes each record of {@code sorter} but the version records, without its prefix. */
-  static void forEachWrite(ExternalSorter sorter, Consumer<Change> consumer) {
+  /**
+   * Passes each record of {@code sorter} but the version records, without its prefix. Each of
+   * {@code rangeDeletes} precedes the records of its own and of later commit timestamps.
+   */
+  static void forEachWrite(
+      ExternalSorter sorter,
+      NavigableSet<RangeDelete> rangeDeletes,
+      Consumer<Change> consumer,
+      Consumer<RangeDelete> deleteConsumer) {
+    Deque<RangeDelete> deletes = new ArrayDeque<>(rangeDeletes);
     for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
       Change change = removePrefix(cursor.decodeChange());
+      while (!deletes.isEmpty() && deletes.getFirst().commitTs() <= change.commitTs()) {
+        deleteConsumer.accept(deletes.removeFirst());
+      }
       if (!VersionRecords.isVersionRecord(change)) {
         consumer.accept(change);
       }
     }
+    deletes.forEach(deleteConsumer);
   }
 
   private static byte[] sortRecords(Stream<Change> changes) {
@@ -74,11 +96,20 @@ final class CommitOrder {
 
   private static Change addPrefix(Change change) {
     byte[] key = Bytes.concat(Longs.toByteArray(change.commitTs()), change.key().getBytes());
-    return new Change(Key.wrap(key), change.commitTs(), change.value());
+    return replaceKey(change, key);
   }
 
   static Change removePrefix(Change change) {
     byte[] key = Arrays.copyOfRange(change.key().getBytes(), Long.BYTES, change.key().size());
-    return new Change(Key.wrap(key), change.commitTs(), change.value());
+    return replaceKey(change, key);
+  }
+
+  private static Change replaceKey(Change change, byte[] key) {
+    return new Change(
+        Key.wrap(key),
+        change.commitTs(),
+        change.value(),
+        /* lease= */ null,
+        change.mergeOperator());
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.source.ShardDirectory;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.Records;
@@ -138,8 +139,10 @@ public final class VersionHistory {
   }
 
   static boolean hasVersionRecords(Backup backup) {
-    return backup.checkpoint().streams().values().stream()
-        .anyMatch(offsets -> offsets.first() >= MIN_SIDECAR_OFFSET);
+    // The offsets of a sharded source are timestamps too, but its own.
+    return !backup.checkpoint().streams().containsKey(ShardDirectory.GROUP)
+        && backup.checkpoint().streams().values().stream()
+            .anyMatch(offsets -> offsets.first() >= MIN_SIDECAR_OFFSET);
   }
 
   private void runCheck(Function<Backup, Optional<String>> findProblem) {

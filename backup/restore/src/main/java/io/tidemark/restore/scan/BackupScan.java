@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
@@ -52,7 +53,10 @@ public final class BackupScan {
     this.scanner = scanner;
   }
 
-  /** Scans versions of which the newest for each key is its state at {@code timestamp}. */
+  /**
+   * Scans versions of which the newest for each key is its state at {@code timestamp}, unless it is
+   * a merge record or older than one of the {@linkplain #listRangeDeletes range deletes}.
+   */
   public void scanState(long timestamp) {
     var _ = scanState(timestamp, _ -> false);
   }
@@ -100,6 +104,7 @@ public final class BackupScan {
               parentObserver);
       DeferredFiles deferredFiles = scan.scanState(link.restoredTs(), shouldDefer);
       inheritedTotals = inheritedTotals.plus(scan.getTotals());
+      pipeline.addRangeDeletes(scan.listRangeDeletes());
       return deferredFiles;
     } catch (DamagedBackupException e) {
       throw DamagedSnapshotException.forParent(
@@ -157,6 +162,11 @@ public final class BackupScan {
       throw UnprovenTimeException.forCompactedLog(
           filter.untilTs(), filter.afterTs(), KeyRange.ALL, requireNonNull(e.getMessage()));
     }
+  }
+
+  /** Returns the range deletes of the scanned ranges and times, in commit order. */
+  public List<RangeDelete> listRangeDeletes() {
+    return pipeline.listRangeDeletes();
   }
 
   public ScanTotals getTotals() {

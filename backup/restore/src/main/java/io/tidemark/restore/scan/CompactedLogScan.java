@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,12 @@ final class CompactedLogScan {
   /** A log that continues from {@code provenTs}, the time that the logs before it reach. */
   private record Log(CompactedLogEntry entry, long provenTs) {}
 
-  /** The selected files of a log, or why they are unknown. */
-  private record Listing(Log log, List<FileReference> files, @Nullable String damage) {}
+  /** The selected files and range deletes of a log, or why they are unknown. */
+  private record Listing(
+      Log log,
+      List<FileReference> files,
+      List<RangeDelete> rangeDeletes,
+      @Nullable String damage) {}
 
   private final Backup backup;
   private final RecordFilter filter;
@@ -60,10 +66,11 @@ final class CompactedLogScan {
     return Math.min(entry.getUntilTs(), filter.untilTs());
   }
 
-  /** Lists the files that may hold selected versions. */
-  List<FileReference> listFiles() {
+  /** Lists the files that may hold selected versions, and passes on the selected range deletes. */
+  List<FileReference> listFiles(Consumer<RangeDelete> rangeDeletes) {
     List<Listing> listings = readManifests(logs);
     listings.forEach(this::checkIntact);
+    listings.forEach(listing -> listing.rangeDeletes().forEach(rangeDeletes));
     return listings.stream().flatMap(listing -> listing.files().stream()).toList();
   }
 
@@ -89,6 +96,7 @@ final class CompactedLogScan {
     Map<FileReference, Log> logByFile = new LinkedHashMap<>();
     listings.forEach(
         listing -> listing.files().forEach(file -> logByFile.put(file, listing.log())));
+    listings.forEach(listing -> pipeline.addRangeDeletes(listing.rangeDeletes()));
     pipeline.scanListedFiles(
         List.copyOf(logByFile.keySet()),
         filter,
@@ -128,9 +136,10 @@ final class CompactedLogScan {
           manifest.getFilesList().stream()
               .filter(file -> filter.maySelectAny(file.getRecords()))
               .toList();
-      return new Listing(log, files, null);
+      return new Listing(
+          log, files, filter.selectRangeDeletes(manifest.getRangeDeletesList()), null);
     } catch (DamagedObjectException e) {
-      return new Listing(log, List.of(), requireNonNull(e.getMessage()));
+      return new Listing(log, List.of(), List.of(), requireNonNull(e.getMessage()));
     }
   }
 

@@ -5,6 +5,8 @@ import com.google.common.collect.Lists;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.RangeDelete;
+import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -15,6 +17,7 @@ import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.sort.StateResolver;
 import io.tidemark.restore.sort.VersionPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,6 +46,7 @@ public final class CompactedState {
   private final Backup backup;
   private final List<Layer> layers = new ArrayList<>();
   private final List<HistoryPeriod> uncompactedPeriods = new ArrayList<>();
+  private final List<RangeDelete> rangeDeletes = new ArrayList<>();
   private final HistoryPeriod root;
 
   /** Reads the manifests. It does not check that the snapshot's files cover the task's ranges. */
@@ -57,18 +61,16 @@ public final class CompactedState {
     long snapshotTs = snapshot.getSnapshotTs();
     // A log file can hold a put from before the snapshot without the delete that followed it.
     var logs = new CompactedLogScan(source, new RecordFilter(KeyRanges.ALL, snapshotTs, untilTs));
-    layers.add(new Layer(logs.listFiles(), snapshotTs, untilTs));
+    layers.add(new Layer(logs.listFiles(rangeDeletes::add), snapshotTs, untilTs));
     if (logs.getEndTs() < untilTs) {
       uncompactedPeriods.add(new HistoryPeriod(source, logs.getEndTs(), untilTs));
     }
     if (source.isInherited(snapshot)) {
       return addLayers(source.openParent(), source.getParentLink().restoredTs());
     }
+    StoredManifest manifest = source.readSnapshotManifest(snapshot);
     layers.add(
-        new Layer(
-            source.readSnapshotManifest(snapshot).streamFiles().toList(),
-            Long.MIN_VALUE,
-            snapshotTs));
+        new Layer(manifest.streamFiles().toList(), Long.MIN_VALUE, manifest.getRestorableTs()));
     return new HistoryPeriod(source, snapshotTs, untilTs);
   }
 
@@ -116,16 +118,18 @@ public final class CompactedState {
   }
 
   /**
-   * Applies {@code reader} to the newest version of each key in {@code ranges}, deletes included.
-   * If more files overlap than {@code resources} can keep open, the smallest go through local disk.
+   * Applies {@code reader} to a cursor whose live records are the state of {@code ranges}. If more
+   * files overlap than {@code resources} can keep open, the smallest go through local disk.
    *
    * @param uncompactedBlocks the sorted versions of the {@linkplain #listUncompactedPeriods
    *     uncompacted periods} in {@code ranges}
+   * @param uncompactedDeletes the range deletes of those periods
    * @param blockListener receives the selected versions of each block of the files
    */
   public <T> T readRecords(
       KeyRanges ranges,
       Iterator<byte[]> uncompactedBlocks,
+      List<RangeDelete> uncompactedDeletes,
       SortResources resources,
       Consumer<byte[]> blockListener,
       Function<RecordCursor, T> reader) {
@@ -139,19 +143,27 @@ public final class CompactedState {
     long bufferBytes = resources.memoryBytes() / 2;
     int maxOpenCount = Math.clamp(bufferBytes / OPEN_FILE_BYTES, 1, Integer.MAX_VALUE);
     List<Iterator<byte[]>> inputs = new ArrayList<>(List.of(uncompactedBlocks));
+    var resolver =
+        new StateResolver(
+            Stream.concat(rangeDeletes.stream(), uncompactedDeletes.stream())
+                .filter(delete -> ranges.overlaps(delete.range()))
+                .toList(),
+            resources);
     if (sequences.size() <= maxOpenCount) {
       inputs.addAll(openSequences(sequences, bufferBytes, blockListener));
-      return reader.apply(new RecordCursor(inputs, VersionPolicy.NEWEST));
+      return reader.apply(
+          new RecordCursor(inputs, VersionPolicy.MERGE_CHAIN).withResolver(resolver));
     }
     List<List<FileSequence>> batches = Lists.partition(sequences, maxOpenCount);
-    try (var sorter = new ExternalSorter(resources, VersionPolicy.NEWEST)) {
+    try (var sorter = new ExternalSorter(resources, VersionPolicy.MERGE_CHAIN)) {
       batches.stream()
           .skip(1)
           .forEach(batch -> sorter.addRun(openSequences(batch, bufferBytes, blockListener)));
       sorter.consolidateRuns();
       inputs.addAll(openSequences(batches.getFirst(), bufferBytes, blockListener));
       inputs.add(sorter.readBlocks(KeyRange.ALL));
-      return reader.apply(new RecordCursor(inputs, VersionPolicy.NEWEST));
+      return reader.apply(
+          new RecordCursor(inputs, VersionPolicy.MERGE_CHAIN).withResolver(resolver));
     }
   }
 

@@ -3,11 +3,13 @@ package io.tidemark.restore.scan;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.api.proto.LineageMessage;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.format.RangeDeletes;
 import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.format.SegmentFooters;
@@ -182,8 +184,16 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
       }
       deliverFile(reader, filter, result);
     }
+    for (RangeDelete delete :
+        filter.selectRangeDeletes(reader.getFooter().getSegment().getRangeDeletesList())) {
+      if (!result.hasMinSelectedTs() || delete.commitTs() < result.getMinSelectedTs()) {
+        result.setMinSelectedTs(delete.commitTs());
+      }
+    }
     return result
-        .setMaxCommitTs(records.getMaxCommitTs())
+        .setMaxCommitTs(
+            RangeDeletes.streamCommitTimes(reader.getFooter())
+                .reduce(records.getMaxCommitTs(), Math::max))
         .setFooter(FooterSimplifier.simplifyFooter(reader.getFooter(), filter.getFirstTargetTs()))
         .build();
   }

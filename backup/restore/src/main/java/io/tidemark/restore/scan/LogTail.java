@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SegmentFooter;
@@ -34,8 +35,9 @@ public final class LogTail implements AutoCloseable {
    * The writes after the previous period, up to and including {@code untilTs}.
    *
    * @param blocks each is sorted, and a write can be in several
+   * @param rangeDeletes in commit order
    */
-  public record Period(long untilTs, List<byte[]> blocks) {}
+  public record Period(long untilTs, List<byte[]> blocks, List<RangeDelete> rangeDeletes) {}
 
   /**
    * How long before the resolved time each listing starts. An object can appear behind names that
@@ -60,6 +62,9 @@ public final class LogTail implements AutoCloseable {
 
   /** The objects that have been read, as far back as a listing can start. */
   private final NavigableSet<String> scannedNames = new TreeSet<>();
+
+  /** Those that have been read ahead of the resolved time. */
+  private final NavigableSet<RangeDelete> pendingDeletes = new TreeSet<>();
 
   private long resolvedTs;
   private boolean hasResolved;
@@ -129,7 +134,11 @@ public final class LogTail implements AutoCloseable {
       return Optional.empty();
     }
     long untilTs = Math.min(proof.getProvenTs(), limitTs);
-    var period = new Period(untilTs, pending.takeWrites(resolvedTs, untilTs));
+    pendingDeletes.addAll(pipeline.listRangeDeletes());
+    List<RangeDelete> deletes =
+        pendingDeletes.stream().filter(delete -> delete.commitTs() <= untilTs).toList();
+    deletes.forEach(pendingDeletes::remove);
+    var period = new Period(untilTs, pending.takeWrites(resolvedTs, untilTs), deletes);
     resolvedTs = untilTs;
     hasResolved = true;
     scannedNames.headSet(getPosition(LOOKBACKS.getLast())).clear();

@@ -2,12 +2,16 @@ package io.tidemark.restore.scan;
 
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.RangeDelete;
+import io.tidemark.archive.format.RangeDeletes;
 import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
+import io.tidemark.archive.proto.RangeDeleteMessage;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.restore.proto.ScanRequest;
 import java.util.Arrays;
+import java.util.List;
 
 /** Selects the records in {@code ranges} with {@code afterTs < commitTs <= untilTs}. */
 record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
@@ -75,6 +79,16 @@ record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
       }
     }
     return selected.toByteArray();
+  }
+
+  /** Returns the selected parts of stored range deletes. */
+  List<RangeDelete> selectRangeDeletes(List<RangeDeleteMessage> messages) {
+    return messages.isEmpty()
+        ? List.of()
+        : messages.stream()
+            .filter(message -> selectsTime(message.getCommitTs()))
+            .flatMap(message -> RangeDeletes.decodeDelete(message).clipToRanges(ranges).stream())
+            .toList();
   }
 
   private boolean selectsTime(long commitTs) {

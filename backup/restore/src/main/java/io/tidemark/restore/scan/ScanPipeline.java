@@ -6,6 +6,7 @@ import com.google.common.base.Functions;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.proto.ScanInput;
@@ -22,6 +23,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -78,6 +81,7 @@ final class ScanPipeline {
   private final FileScanner scanner;
   private final long maxResultBytes;
   private final Map<String, Integer> partitionsBySource = new HashMap<>();
+  private final NavigableSet<RangeDelete> rangeDeletes = new TreeSet<>();
   private ScanTotals totals = ScanTotals.EMPTY;
 
   ScanPipeline(FileScanner scanner) {
@@ -117,7 +121,13 @@ final class ScanPipeline {
                       return response;
                     }),
             isDone,
-            consumer);
+            object -> {
+              for (ScannedFile file : ScanTotals.listBlockFiles(object)) {
+                addRangeDeletes(
+                    filter.selectRangeDeletes(file.getFooter().getSegment().getRangeDeletesList()));
+              }
+              consumer.accept(object);
+            });
         isCanceled.set(true);
       } catch (RuntimeException e) {
         executor.shutdownNow();
@@ -251,6 +261,15 @@ final class ScanPipeline {
     return partitionsBySource.computeIfAbsent(
         BackupLayout.findSegmentNode(file.getName()).orElse(""),
         _ -> partitionsBySource.size() % scanner.getPartitionCount());
+  }
+
+  void addRangeDeletes(List<RangeDelete> deletes) {
+    rangeDeletes.addAll(deletes);
+  }
+
+  /** Returns the added range deletes and those selected from segments, in commit order. */
+  List<RangeDelete> listRangeDeletes() {
+    return List.copyOf(rangeDeletes);
   }
 
   ScanTotals getTotals() {

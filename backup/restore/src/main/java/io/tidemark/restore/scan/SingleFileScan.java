@@ -3,6 +3,7 @@ package io.tidemark.restore.scan;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import java.util.List;
@@ -19,10 +20,10 @@ public final class SingleFileScan {
     this.createFailure = createFailure;
   }
 
-  public static SingleFileScan ofSnapshot(KeyRanges ranges, long snapshotTs) {
+  public static SingleFileScan ofSnapshot(KeyRanges ranges, StoredManifest manifest) {
     return new SingleFileScan(
-        new RecordFilter(ranges, Long.MIN_VALUE, snapshotTs),
-        (range, damage) -> new DamagedSnapshotException(snapshotTs, range, damage));
+        new RecordFilter(ranges, Long.MIN_VALUE, manifest.getRestorableTs()),
+        (range, damage) -> new DamagedSnapshotException(manifest.getSnapshotTs(), range, damage));
   }
 
   public static SingleFileScan ofLog(KeyRanges ranges, long afterTs, long untilTs) {

@@ -43,7 +43,7 @@ record SnapshotScan(Backup backup, SnapshotEntry snapshot, KeyRanges ranges) {
       List<KeyRange> coveredRanges = new ArrayList<>();
       pipeline.scanListedFiles(
           mayDefer ? addCoveredRanges(pipeline, batches.next()) : batches.next(),
-          new RecordFilter(ranges, Long.MIN_VALUE, snapshot.getSnapshotTs()),
+          new RecordFilter(ranges, Long.MIN_VALUE, manifest.getRestorableTs()),
           file -> mayDefer && DeferredFiles.isWorthDeferring(file) ? sampleCount : 0,
           (file, result) -> {
             if (result.hasDamage()) {

@@ -168,6 +168,11 @@ public final class ExternalSorter implements AutoCloseable {
     return runs.stream().filter(run -> run.overlaps(range)).toList();
   }
 
+  /** Returns whether a cursor can meet a merge record. */
+  public boolean hasMergeRecords() {
+    return findReadableRuns(KeyRange.ALL).stream().anyMatch(SortedRun::hasMergeRecords);
+  }
+
   /** Returns the distribution of the records, in key order, with one sample per stored block. */
   public List<KeySample> listSamples() {
     return openRuns.stream()

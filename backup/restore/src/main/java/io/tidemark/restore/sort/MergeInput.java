@@ -85,6 +85,6 @@ final class MergeInput {
     // A merge keeps the first copy of a version.
     return order != 0
         ? order < 0
-        : Records.getLeaseRank(block, offset) > Records.getLeaseRank(other.block, other.offset);
+        : Records.getCopyRank(block, offset) > Records.getCopyRank(other.block, other.offset);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.restore.sort;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Key;
@@ -44,6 +45,7 @@ final class SortedRun implements AutoCloseable {
   private final FileChannel channel;
   private final List<Block> blocks = new ArrayList<>();
   private Key firstKey = Key.MAXIMUM;
+  private boolean hasMergeRecords;
 
   private SortedRun(SortResources resources) {
     directory = resources.temporaryDirectory();
@@ -91,6 +93,7 @@ final class SortedRun implements AutoCloseable {
       do {
         lastOffset = buffer.getSize();
         buffer.addRecord(cursor.getBlock(), cursor.getOffset());
+        hasMergeRecords |= Records.isMerge(buffer.getData(), lastOffset);
         hasRecord = cursor.advanceRecord();
       } while (hasRecord && buffer.getSize() - blockStart < targetBytes);
       int length = buffer.getSize() - blockStart;
@@ -118,6 +121,15 @@ final class SortedRun implements AutoCloseable {
 
   Key getFirstKey() {
     return firstKey;
+  }
+
+  boolean hasMergeRecords() {
+    return hasMergeRecords;
+  }
+
+  /** Reads all blocks on demand, the last one first. */
+  Iterator<byte[]> readBlocksInReverse() {
+    return Iterators.transform(blocks.reversed().iterator(), this::readBlock);
   }
 
   boolean overlaps(KeyRange range) {

@@ -4,6 +4,8 @@ package io.tidemark.restore.sort;
 public enum VersionPolicy {
   /** Only the newest version, even if it is a delete. */
   NEWEST,
+  /** The newest put or delete, and the merge records after it. */
+  MERGE_CHAIN,
   /** Every version. */
   ALL
 }

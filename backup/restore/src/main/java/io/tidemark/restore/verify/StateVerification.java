@@ -6,6 +6,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.HistoryPeriod;
@@ -22,6 +23,7 @@ import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.VersionPolicy;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.concurrent.ThreadPool;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 
@@ -41,6 +43,7 @@ final class StateVerification {
   private final long timestamp;
   private final KeyRanges ranges;
   private final SortResources resources;
+  private final List<RangeDelete> uncompactedDeletes = new ArrayList<>();
   private ScanTotals totals = ScanTotals.EMPTY;
 
   StateVerification(Backup backup, long timestamp, KeyRanges ranges, SortResources resources) {
@@ -100,6 +103,7 @@ final class StateVerification {
       var scan = new BackupScan(period.backup(), ranges, scanner, ScanObserver.NONE);
       scan.scanLog(period.fromTs(), period.toTs(), BackupScan.Strictness.ALL_OBJECTS);
       addTotals(scan.getTotals());
+      uncompactedDeletes.addAll(scan.listRangeDeletes());
     }
   }
 
@@ -122,6 +126,7 @@ final class StateVerification {
     return state.readRecords(
         slice,
         Iterators.concat(Iterators.transform(slice.iterator(), uncompacted::readBlocks)),
+        uncompactedDeletes,
         new SortResources(resources.temporaryDirectory(), resources.getBytesPerThread(), 1),
         block -> addTotals(ScanTotals.ofBlock(block)),
         RecordCursor::computeChecksum);

@@ -4,6 +4,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
+import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.window.VerificationPosition;
@@ -142,10 +143,11 @@ final class VerificationPass {
       }
       case VerificationStep.Snapshot(SnapshotEntry entry) -> {
         if (isFull()) {
+          StoredManifest manifest = backup.readSnapshotManifest(entry);
           submitFiles(
               step,
-              backup.readSnapshotManifest(entry).streamFiles(ranges),
-              SingleFileScan.ofSnapshot(ranges, entry.getSnapshotTs()),
+              manifest.streamFiles(ranges),
+              SingleFileScan.ofSnapshot(ranges, manifest),
               scanner);
         }
         submitLastRead(

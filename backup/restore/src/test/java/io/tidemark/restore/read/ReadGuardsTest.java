@@ -119,7 +119,7 @@ class ReadGuardsTest {
     group.flushSegment();
     backup.publishCheckpoint(untilTs);
 
-    assertThat(createReader().scanUncompactedLog(untilTs, _ -> {}).getLastSegment())
+    assertThat(createReader().scanUncompactedLog(untilTs, _ -> {}).replayState().getLastSegment())
         .isEqualTo(covered);
   }
 

@@ -27,7 +27,7 @@ public final class TestFollower implements AutoCloseable {
 
   /** Reads up to the checkpoint, and returns every write so far. */
   public List<Change> readWrites() {
-    while (follower.readNextPeriod(writes::add)) {
+    while (follower.readNextPeriod(writes::add, _ -> {})) {
       // The consumer collects the writes.
     }
     return List.copyOf(writes);

@@ -1,28 +1,20 @@
 package io.tidemark.api.store;
 
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.source.ChangeSource;
 
 /**
- * Connects a store through its client API. The backup supplies the agent processes, the timestamps
- * and the cursors.
- *
- * <p>The methods that open a URL do not wait for the store. They throw {@link
- * InvalidInputException} if the URL is malformed. A URL appears in files and messages, so it must
- * not contain a secret.
+ * Connects a store with one order of commits. The backup supplies the agents and the timestamps.
  */
-public interface SidecarAdapter extends StoreAdapter {
+public non-sealed interface SidecarAdapter extends ClientAdapter {
   ChangeSource openSource(String url);
 
-  BatchTarget openTarget(String url);
-
-  /** As {@link StoreAdapter#loadAdapter}, for a caller that has no cluster configuration. */
+  /** As {@link ClientAdapter#loadAdapter}, for a caller that needs this kind of adapter. */
   static SidecarAdapter loadAdapter(String url) {
-    if (StoreAdapter.loadAdapter(url) instanceof SidecarAdapter adapter) {
+    if (ClientAdapter.loadAdapter(url) instanceof SidecarAdapter adapter) {
       return adapter;
     }
     throw new InvalidInputException(
-        "the store '%s' embeds the agent; name it by its cluster configuration".formatted(url));
+        "the store '%s' has a ShardedAdapter; expected a SidecarAdapter".formatted(url));
   }
 }

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the backup to one kind of store. A JAR file provides an adapter through {@code
- * META-INF/services/io.tidemark.api.store.StoreAdapter}. An adapter implements either {@link
- * SidecarAdapter}, or {@code EmbeddedAdapter} of the artifact {@code tidemark-registry}.
+ * META-INF/services/io.tidemark.api.store.StoreAdapter}. An adapter implements {@link
+ * SidecarAdapter}, {@link ShardedAdapter}, or {@code EmbeddedAdapter} of the artifact {@code
+ * tidemark-registry}.
  */
 public interface StoreAdapter {
   /** The scheme of the store of a cluster whose configuration has no {@code source}. */

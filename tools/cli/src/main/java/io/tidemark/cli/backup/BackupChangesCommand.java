@@ -3,8 +3,10 @@ package io.tidemark.cli.backup;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.catalog.HistoryPeriod;
 import io.tidemark.cli.command.BaseCommand;
@@ -48,6 +50,17 @@ import picocli.CommandLine.Option;
 final class BackupChangesCommand extends BaseCommand {
   private record Write(
       @JsonTimestamp long commitTs, String commitTime, String key, @Nullable String value) {}
+
+  private record Merge(
+      @JsonTimestamp long commitTs,
+      String commitTime,
+      String key,
+      String mergeOperator,
+      @Nullable String operand) {}
+
+  /** A null {@code endKey} is the end of the key space. */
+  private record DeletedRange(
+      @JsonTimestamp long commitTs, String commitTime, String startKey, @Nullable String endKey) {}
 
   private record Replacement(@JsonUnwrapped Write write, @Nullable String previousValue) {}
 
@@ -145,7 +158,8 @@ final class BackupChangesCommand extends BaseCommand {
                 temporaryDirectory.getResources())) {
       new FollowLoop(follower, this::printProgress)
           .runUntilStopped(
-              change -> printJsonLine(formatWrite(change)),
+              this::printWrite,
+              this::printRangeDelete,
               resolvedTs -> {
                 printJsonLine(new Resolved(resolvedTs));
                 checkOutput();
@@ -158,10 +172,9 @@ final class BackupChangesCommand extends BaseCommand {
     Optional<ChangeCounter> counter =
         Optional.ofNullable(countInterval)
             .map(interval -> new ChangeCounter(interval, this::printJsonLine));
-    Consumer<Change> consumer =
-        counter.isPresent()
-            ? counter.get()::addChange
-            : change -> printJsonLine(formatWrite(change));
+    Consumer<Change> consumer = counter.isPresent() ? counter.get()::addChange : this::printWrite;
+    Consumer<RangeDelete> deleteConsumer =
+        counter.isPresent() ? counter.get()::addRangeDelete : this::printRangeDelete;
     // For the latest provable time, damage in a child repeats the read after its ancestors' output.
     Set<BackupLayout> finished = new HashSet<>();
     try (ObjectStore store = backupOptions.openStore()) {
@@ -174,7 +187,7 @@ final class BackupChangesCommand extends BaseCommand {
             for (HistoryPeriod period :
                 backupOptions.listPeriods(point.backup(), fromTs, point.timestamp())) {
               if (!finished.contains(period.backup().layout())) {
-                readChanges(period, point.ranges(), consumer);
+                readChanges(period, point.ranges(), consumer, deleteConsumer);
                 finished.add(period.backup().layout());
               }
             }
@@ -184,7 +197,11 @@ final class BackupChangesCommand extends BaseCommand {
     counter.ifPresent(ChangeCounter::finishInterval);
   }
 
-  private void readChanges(HistoryPeriod period, KeyRanges ranges, Consumer<Change> consumer) {
+  private void readChanges(
+      HistoryPeriod period,
+      KeyRanges ranges,
+      Consumer<Change> consumer,
+      Consumer<RangeDelete> deleteConsumer) {
     printProgress(
         "Listing the writes of incarnation %s up to %s"
             .formatted(period.backup().layout().incarnation(), Timestamps.format(period.toTs())));
@@ -197,8 +214,28 @@ final class BackupChangesCommand extends BaseCommand {
           (change, previous) ->
               printJsonLine(new Replacement(formatWrite(change), formatValue(previous))));
     } else {
-      reader.exportChanges(period.fromTs(), period.toTs(), ranges, consumer);
+      reader.exportChanges(period.fromTs(), period.toTs(), ranges, consumer, deleteConsumer);
     }
+  }
+
+  private void printWrite(Change change) {
+    Write write = formatWrite(change);
+    String operator = change.mergeOperator();
+    printJsonLine(
+        operator == null
+            ? write
+            : new Merge(
+                write.commitTs(), write.commitTime(), write.key(), operator, write.value()));
+  }
+
+  private void printRangeDelete(RangeDelete delete) {
+    Key endKey = delete.range().endKey();
+    printJsonLine(
+        new DeletedRange(
+            delete.commitTs(),
+            Timestamps.toInstant(delete.commitTs()).toString(),
+            rangeOptions.getEncoding().formatKey(delete.range().startKey()),
+            endKey.isMaximum() ? null : rangeOptions.getEncoding().formatKey(endKey)));
   }
 
   private Write formatWrite(Change change) {

@@ -8,6 +8,9 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.source.ShardedSource;
+import io.tidemark.api.store.ClientAdapter;
+import io.tidemark.api.store.ShardedAdapter;
 import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.coordinator.client.TaskAdminClient;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -131,17 +135,33 @@ final class BackupStartCommand extends BaseCommand {
    * A task that exists knows its store, so only its processes can tell whether a refusal matters.
    */
   private void checkSource() {
-    try (ChangeSource source = SidecarAdapter.loadAdapter(sourceUrl).openSource(sourceUrl)) {
-      try {
-        printProgress(
-            "The source is at version %d."
-                .formatted(readVersion(source, Comparators.min(timeout, REQUEST_TIMEOUT))));
-      } catch (InvalidInputException e) {
-        if (!LocalCluster.exists(directory)) {
-          throw e;
+    Duration requestTimeout = Comparators.min(timeout, REQUEST_TIMEOUT);
+    switch (ClientAdapter.loadAdapter(sourceUrl)) {
+      case SidecarAdapter adapter -> {
+        try (ChangeSource source = adapter.openSource(sourceUrl)) {
+          printVersion(() -> readVersion(source, requestTimeout));
         }
-        printProgress("Warning: " + e.getMessage());
       }
+      case ShardedAdapter adapter -> {
+        try (ShardedSource source = adapter.openSource(sourceUrl)) {
+          printVersion(
+              () ->
+                  RetryPolicy.ofFixedDelay(RETRY_DELAY)
+                      .withTimeout(requestTimeout)
+                      .callWithRetries(source::readTimestamp));
+        }
+      }
+    }
+  }
+
+  private void printVersion(LongSupplier readVersion) {
+    try {
+      printProgress("The source is at version %d.".formatted(readVersion.getAsLong()));
+    } catch (InvalidInputException e) {
+      if (!LocalCluster.exists(directory)) {
+        throw e;
+      }
+      printProgress("Warning: " + e.getMessage());
     }
   }
 

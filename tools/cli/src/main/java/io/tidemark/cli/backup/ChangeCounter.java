@@ -2,6 +2,7 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.Change;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,14 +28,24 @@ final class ChangeCounter {
     this.consumer = consumer;
   }
 
+  /** Counts a merge record as a put. */
   void addChange(Change change) {
-    if (getStartMillis(change.commitTs()) != getStartMillis(firstCommitTs)) {
+    addWrite(change.commitTs(), /* isDelete= */ change.value() == null);
+  }
+
+  /** Counts one delete, because the number of erased keys is unknown. */
+  void addRangeDelete(RangeDelete delete) {
+    addWrite(delete.commitTs(), /* isDelete= */ true);
+  }
+
+  private void addWrite(long commitTs, boolean isDelete) {
+    if (getStartMillis(commitTs) != getStartMillis(firstCommitTs)) {
       finishInterval();
     }
     if (putCount + deleteCount == 0) {
-      firstCommitTs = change.commitTs();
+      firstCommitTs = commitTs;
     }
-    if (change.value() == null) {
+    if (isDelete) {
       deleteCount++;
     } else {
       putCount++;

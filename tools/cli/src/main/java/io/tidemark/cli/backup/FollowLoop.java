@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Change;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.restore.read.ChangeFollower;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -29,10 +30,14 @@ final class FollowLoop {
   }
 
   /** Returns only if {@code stopsAtEnd}, once the incarnation has ended and is fully read. */
-  void runUntilStopped(Consumer<Change> writes, LongConsumer resolvedTimes, boolean stopsAtEnd) {
+  void runUntilStopped(
+      Consumer<Change> writes,
+      Consumer<RangeDelete> rangeDeletes,
+      LongConsumer resolvedTimes,
+      boolean stopsAtEnd) {
     while (!Thread.currentThread().isInterrupted() && !(stopsAtEnd && follower.hasEnded())) {
       try {
-        if (follower.readNextPeriod(writes)) {
+        if (follower.readNextPeriod(writes, rangeDeletes)) {
           resolvedTimes.accept(follower.getResolvedTs());
           sinceAdvance.reset().start();
         } else {

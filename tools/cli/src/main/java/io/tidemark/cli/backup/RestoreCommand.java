@@ -9,7 +9,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.BatchTarget;
-import io.tidemark.api.store.SidecarAdapter;
+import io.tidemark.api.store.ClientAdapter;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.coordinator.client.TaskAdminClient;
@@ -197,7 +197,7 @@ public final class RestoreCommand extends BaseCommand {
 
   private void restoreThroughAdapter(String url, RecoveryTarget requested, KeyRanges ranges) {
     var stopwatch = Stopwatch.createStarted();
-    try (BatchTarget batchTarget = SidecarAdapter.loadAdapter(url).openTarget(url);
+    try (BatchTarget batchTarget = ClientAdapter.loadAdapter(url).openTarget(url);
         ObjectStore store = backupOptions.openStore()) {
       var restore =
           new BatchRestore(

@@ -3,6 +3,8 @@ package io.tidemark.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.store.ClientAdapter;
+import io.tidemark.api.store.ShardedAdapter;
 import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.cli.option.ConfigSettingOption;
 import io.tidemark.launcher.plan.ClusterOptions;
@@ -165,7 +167,10 @@ final class NewClusterOptions {
       if (nodeCount != null || placementCount != null) {
         throw new InvalidInputException("--source excludes --nodes and --placement-servers");
       }
-      SidecarAdapter.loadAdapter(sourceUrl).openSource(sourceUrl).close();
+      switch (ClientAdapter.loadAdapter(sourceUrl)) {
+        case SidecarAdapter adapter -> adapter.openSource(sourceUrl).close();
+        case ShardedAdapter adapter -> adapter.openSource(sourceUrl).close();
+      }
       options.setSource(sourceUrl);
     }
     applyRegions(options);

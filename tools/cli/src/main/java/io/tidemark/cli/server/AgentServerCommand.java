@@ -1,7 +1,6 @@
 package io.tidemark.cli.server;
 
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.sidecar.Sidecar;
 import picocli.CommandLine.Command;
@@ -21,6 +20,6 @@ final class AgentServerCommand extends RoleCommand {
       throw new InvalidInputException(
           "the cluster configuration has no 'source'; the nodes of the bundled store run their own agents");
     }
-    return new Sidecar(context, SidecarAdapter.loadAdapter(url).openSource(url));
+    return Sidecar.start(context, url);
   }
 }

@@ -13,6 +13,7 @@ import io.tidemark.catalog.Backup;
 import io.tidemark.compactor.FileOperations;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.CompactedState;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
@@ -53,8 +54,10 @@ final class VirtualFileOperations implements FileOperations {
         IntStream.range(0, set.fileCount())
             .mapToObj(index -> getReference(set, index, afterTs + 1, untilTs))
             .toList(),
+        /* rangeDeletes= */ List.of(),
         new BackupReader(backup, RetentionSimulation.SORT_RESOURCES)
-            .scanUncompactedLog(untilTs, _ -> {}));
+            .scanUncompactedLog(untilTs, _ -> {})
+            .replayState());
   }
 
   @Override
