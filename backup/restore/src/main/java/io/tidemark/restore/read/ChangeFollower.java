@@ -72,7 +72,7 @@ public final class ChangeFollower implements AutoCloseable {
   private List<HistoryPeriod> listPeriods(Backup newest, OptionalLong fromTs) {
     return selector.requested().isPresent()
         ? List.of(new HistoryPeriod(newest, fromTs.orElse(newest.getEarliestTs()), Long.MAX_VALUE))
-        : HistoryPeriod.listPeriods(newest, fromTs, Long.MAX_VALUE);
+        : HistoryPeriod.listPeriodsToResume(newest, fromTs);
   }
 
   private Backup openBackup(BackupLayout layout) {
