@@ -86,7 +86,9 @@ class MonitoringIT {
     assertThat(
             runProgram(List.of("promtool", "check", "config", "--syntax-only", "prometheus.yml")))
         .contains("SUCCESS");
-    assertThat(runProgram(List.of("promtool", "test", "rules", "alerts_test.yml")))
+    assertThat(
+            runProgram(
+                List.of("promtool", "test", "rules", "alerts_test.yml", "lag_alert_test.yml")))
         .contains("SUCCESS");
   }
 
