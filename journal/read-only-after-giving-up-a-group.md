@@ -28,6 +28,11 @@ operators to copy what they need and restore into a new cluster, for which they 
 **A wrong guess.** Without raised epochs, the returned copy seemed to win always. But a source that lost its release aborts the move and holds the region at the move's epoch, which is
 the target's too. Neither was later, and both would have served. A tie now goes to the group that has returned.
 
+**A return that erased nothing.** A model that tested five real nodes brought back one disk of a given-up group of three replicas. The cluster became writable, and a moved region kept
+the source's older rows. A group that has lost nodes gets its leader only through another override, which took its entry from skipped to pending directly. Only the transition for a
+skipped group with a leader queued the other repairs, and the test had a single replica, which takes that one. The repair of a third group could make the same direct change.
+The rule now sits in the one function that every transition calls, so no way out of the skipped state omits it.
+
 **Records of release 0.6.0.** Treating every skipped group as blocking would make a running cluster read-only by its upgrade. And letting such a group win would erase the writes
 since it was skipped. So `was_skipped` keeps meaning that writes may have happened. Such a group returns only if it has to erase nothing, and otherwise stays fenced with its files.
 A group is given up only under protocol version 4, because a node of 0.6.0 would go on taking writes. Existing conflict files stay, and the manual keeps their format.

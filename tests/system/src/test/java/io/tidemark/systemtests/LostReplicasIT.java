@@ -8,6 +8,7 @@ import io.tidemark.launcher.LocalCluster;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.task.WriteLosses;
 import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +27,13 @@ class LostReplicasIT {
     cli.run("kv", "put", "key", "value").assertSuccess();
     cli.run("task", "start", "orders", "--storage=" + cluster.getStorageUrl()).assertSuccess();
     cli.run("node", "wait").assertSuccess();
+
+    // The notices precede the request, so a refused command prints them too.
+    for (CliResult refused :
+        List.of(
+            cli.run("group", "override", "1"), cli.run("node", "remove", "node-1", "--force"))) {
+      refused.assertFailure(ExitCode.FAILURE, "the cluster becomes read-only");
+    }
 
     // A member that crashes before a dead one is demoted cannot tell whether its disk is current.
     List.of("node-1", "node-2").forEach(cluster::pauseProcess);

@@ -84,20 +84,10 @@ public record LossyOverrides(List<LossyOverride> overrides) {
 
   /**
    * Records that the skipped group of {@code expected} has a leader, unless its entry has changed
-   * since it was read. The overridden groups repeat their repair first, and so erase their older
-   * copies of its keys.
+   * since it was read.
    */
   public LossyOverrides withReturnedGroup(LossyOverride expected) {
-    if (!overrides.contains(expected)) {
-      return this;
-    }
-    LossyOverrides updated = this;
-    for (LossyOverride override : overrides) {
-      if (expected.blocksWrites() && override.state() != RepairState.SKIPPED) {
-        updated = updated.withEntry(override.withState(RepairState.PENDING));
-      }
-    }
-    return updated.withEntry(expected.withState(RepairState.PENDING));
+    return withState(expected, RepairState.PENDING);
   }
 
   /**
@@ -121,7 +111,7 @@ public record LossyOverrides(List<LossyOverride> overrides) {
     LossyOverrides merged = this;
     for (LossyOverride override : copy.overrides) {
       if (findOverride(override.group()).map(override::isNewerThan).orElse(true)) {
-        merged = merged.withEntry(override);
+        merged = merged.putEntry(override);
       }
     }
     return merged;
@@ -148,7 +138,25 @@ public record LossyOverrides(List<LossyOverride> overrides) {
         .toList();
   }
 
+  /**
+   * A given-up group can return through any transition, also through another override. The
+   * overridden groups then repeat their repair first, and so erase their older copies of its keys.
+   */
   private LossyOverrides withEntry(LossyOverride entry) {
+    LossyOverrides updated = this;
+    if (entry.blocksWrites()
+        && entry.state() == RepairState.PENDING
+        && getEntry(entry.group()).state() == RepairState.SKIPPED) {
+      for (LossyOverride override : overrides) {
+        if (override.state() != RepairState.SKIPPED) {
+          updated = updated.putEntry(override.withState(RepairState.PENDING));
+        }
+      }
+    }
+    return updated.putEntry(entry);
+  }
+
+  private LossyOverrides putEntry(LossyOverride entry) {
     Optional<LossyOverride> previous = findOverride(entry.group());
     List<LossyOverride> updated = new ArrayList<>(overrides);
     if (previous.isPresent() && previous.get().state() == RepairState.PENDING) {

@@ -7,6 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LossyOverridesTest {
@@ -29,6 +30,24 @@ class LossyOverridesTest {
     overrides = finishRepair(overrides, SOURCE).withOverride(LOST, List.of("node-2"), 2);
     assertThat(overrides.listWriteBlockingGroups()).containsExactly(LOST);
     assertThat(finishRepair(overrides, LOST).listWriteBlockingGroups()).isEmpty();
+  }
+
+  @Test
+  void everyReturnOfAGivenUpGroupFollowsAnotherRepairOfTheOverriddenGroups() {
+    var other = new GroupId(3);
+    LossyOverrides skipped =
+        finishRepair(
+            LossyOverrides.EMPTY.withOverride(SOURCE, List.of("node-1"), 1).withSkippedGroup(LOST),
+            SOURCE);
+    LossyOverrides repairing = skipped.withOverride(other, List.of("node-3"), 2);
+
+    assertThat(skipped.withOverride(LOST, List.of("node-2"), 2).listUnrepairedGroups())
+        .containsExactly(SOURCE, LOST);
+    assertThat(
+            repairing
+                .withEarlierRepairs(repairing.findOverride(other).orElseThrow(), Set.of(LOST))
+                .listUnrepairedGroups())
+        .containsExactly(SOURCE, LOST, other);
   }
 
   @Test

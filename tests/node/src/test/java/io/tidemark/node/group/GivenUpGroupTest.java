@@ -10,6 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.api.store.EmbeddedAdapter;
+import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.InProcessCluster;
@@ -75,6 +80,18 @@ class GivenUpGroupTest {
     }
     assertThatThrownBy(() -> cluster.getAdmin().splitRegion(Key.ofUtf8("b")))
         .hasMessageContaining(error);
+    KeyRanges emptyRanges = KeyRanges.of(KeyRange.ofPrefix(Key.ofUtf8("a/")));
+    var adapter = (EmbeddedAdapter) StoreAdapter.loadAdapter(cluster.getConfig().source());
+    RestoreTarget restoreTarget = cluster.getRestoreTarget();
+    try (var rollbackTarget =
+        adapter.openRollbackTarget(cluster.getConfig(), cluster.getMetadata())) {
+      assertThatThrownBy(() -> restoreTarget.reserveRanges("restore", SOURCE, emptyRanges))
+          .hasMessageContaining(error);
+      assertThatThrownBy(() -> restoreTarget.fenceRanges("restore", SOURCE, emptyRanges))
+          .hasMessageContaining(error);
+      assertThatThrownBy(() -> rollbackTarget.fenceRanges("rollback", emptyRanges))
+          .hasMessageContaining(error);
+    }
     assertThat(fleet.describeFleet().getUnsettledGroupsOrThrow(TARGET.value()))
         .contains("the cluster is read-only");
 
