@@ -34,6 +34,21 @@ Only a replica that rejoins a group without a leader can lose committed entries,
 The repetition may fail, for example because the locks fill their share of a node's heap. The client then sends the old positions, and step 1 decides. Aborting there
 would have let another writer's load fail a prepared transaction.
 
+### The marker comes too late while the group is down
+
+A model that tested this design reverted two disks by 1.3 s, left them stopped, and committed 100 s after the prewrites. The commit succeeded with half of the transaction.
+The repetition had timed out, and the marker was clean: a group writes it when it restarts, not when it loses the entry. The design had assumed that the two coincide.
+
+| Option | Verdict |
+|---|---|
+| The client aborts if the repetition fails | Leaves clients of 0.6.0 and other programs exposed, and lets another writer's load fail a prepared transaction |
+| **The primary's leader first asks each group of the prewrites for a read barrier, and then reads the marker** | Chosen. A group that has a leader has written the marker for every earlier loss. One that stays silent for 10 s causes a rollback. |
+
+That wait is longer than a client's attempt, so the leader skips it once the primary key is unlocked. The client's next attempt then gets the outcome at once.
+
+The same test showed a second gap. Between 30 s and a minute, a failed repetition was ignored and nothing was checked, even if the failure was a conflict with a write that had replaced the lost lock.
+The client now sets `has_failed_renewal`, which makes the commit late at any age.
+
 ## Cost
 
 By calculation:
@@ -41,8 +56,8 @@ By calculation:
 - 9 bytes in the commit of a transaction that spans groups, and one comparison on the leader.
 - Two minutes more of epochs: 0.4 epochs in each report at the reference churn. Nothing depends on the number of groups.
 - A transaction that stays prepared for over 30 s sends its secondary values twice. If one of their groups is down, its commit first waits for `client.operation_timeout`.
-- One synchronized read of ZooKeeper for a late commit. Only a client of release 0.6.0, a paused one, or one whose prewrites took a minute sends such a commit.
-  It is aborted with a conflict if any group has restarted without a leader since 30 s before its prewrites; that is the tolerated skew of ZooKeeper's clock.
+- One synchronized read of ZooKeeper for a late commit, and one call to each of its groups. Only a client of release 0.6.0, a paused one, or one whose prewrites took a minute or could not be repeated sends such a commit.
+  It is aborted with a conflict if one of its groups is down, or if any group has restarted without a leader since 30 s before its prewrites; that is the tolerated skew of ZooKeeper's clock.
 
 ## What remains
 

@@ -70,6 +70,7 @@ final class TwoPhaseCommit {
 
   private long prewriteEndTs;
 
+  private boolean hasFailedRenewal;
   private boolean isCommitted;
 
   TwoPhaseCommit(
@@ -147,6 +148,7 @@ final class TwoPhaseCommit {
         lockKeys(List.copyOf(getSecondaryKeys()), AttemptPriority.NONE);
       } catch (TidemarkException _) {
         // The commit names the old prewrites, and the primary's leader decides whether they hold.
+        hasFailedRenewal = true;
       }
     }
   }
@@ -267,6 +269,7 @@ final class TwoPhaseCommit {
                 .addAllSecondaryKeys(Iterables.transform(colocatedKeys, Key::toByteString))
                 .addAllDependencies(prewritePositions)
                 .setPrewriteTs(prewritePositions.isEmpty() ? 0 : prewriteStartTs)
+                .setHasFailedRenewal(hasFailedRenewal)
                 .setIncludesAllKeys(includesAllKeys()));
   }
 

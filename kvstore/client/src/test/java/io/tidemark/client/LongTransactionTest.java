@@ -67,6 +67,21 @@ class LongTransactionTest {
   }
 
   @Test
+  void commitIsLateAtAnyAgeIfTheRepetitionIsRefused() {
+    Transaction transaction = beginTransaction();
+    transaction.prepare();
+    cluster.advanceClock(LateCommits.PREWRITE_RENEWAL_AGE.plusSeconds(1));
+    var _ = client.fetchTimestamp();
+    cluster.scriptResults(
+        KvOperation::hasPrewrite,
+        FakeCluster.createError(KvError.Code.WRITE_CONFLICT, error -> error));
+
+    CommitRequest commit = commitTransaction(transaction);
+
+    assertThat(LateCommits.isLate(commit, commit.getPrewriteTs())).isTrue();
+  }
+
+  @Test
   void prewritesOnceAfterALongTimeWithoutLocks() {
     Transaction transaction = beginTransaction();
     advanceClock();

@@ -6,8 +6,9 @@ import java.time.Duration;
 
 /**
  * A commit names the entries of its prewrites, and a lineage shows their loss only while it lists
- * their epochs. A commit is late if its prewrites are too old for that. The primary's leader then
- * rolls the transaction back if any group may have lost an entry since those prewrites.
+ * their epochs. A commit is late if its prewrites are too old for that, or if their repetition has
+ * failed. The primary's leader then rolls the transaction back if any group may have lost an entry
+ * since those prewrites.
  */
 public final class LateCommits {
   public static final Duration MAX_PREWRITE_AGE = Duration.ofMinutes(1);
@@ -27,6 +28,7 @@ public final class LateCommits {
 
   public static boolean isLate(CommitRequest commit, long currentTs) {
     return commit.getDependenciesCount() > 0
-        && getPrewriteTs(commit) < Timestamps.minus(currentTs, MAX_PREWRITE_AGE);
+        && (commit.getHasFailedRenewal()
+            || getPrewriteTs(commit) < Timestamps.minus(currentTs, MAX_PREWRITE_AGE));
   }
 }

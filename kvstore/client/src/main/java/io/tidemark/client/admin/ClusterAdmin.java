@@ -59,8 +59,13 @@ public final class ClusterAdmin {
 
   /** Returns the state of {@code group} as its leader sees it, without the list of regions. */
   public DescribeGroupResponse describeGroup(GroupId group) {
+    return describeGroup(group, createDeadline());
+  }
+
+  /** As {@link #describeGroup(GroupId)}. A quorum confirms the leader during the call. */
+  public DescribeGroupResponse describeGroup(GroupId group, Deadline deadline) {
     var request = DescribeGroupRequest.newBuilder().setGroup(group.value()).build();
-    return caller.describeGroup(request, createDeadline()).response();
+    return caller.describeGroup(request, deadline).response();
   }
 
   /** Returns the unfinished rollbacks of key ranges in {@code group}. */

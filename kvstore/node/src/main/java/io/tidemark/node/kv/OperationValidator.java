@@ -1,9 +1,12 @@
 package io.tidemark.node.kv;
 
 import com.google.common.primitives.Longs;
+import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
@@ -17,6 +20,7 @@ import io.tidemark.node.group.HostedGroups;
 import io.tidemark.placement.metadata.RejoinMarker;
 import io.tidemark.protocol.LateCommits;
 import io.tidemark.protocol.StatusChecksums;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +39,11 @@ final class OperationValidator {
   private static final Duration ESTIMATE_TOLERANCE = Duration.ofMillis(5);
 
   private static final Duration VALIDATION_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long a late commit waits for the groups of its prewrites. It covers an election. */
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int CONCURRENT_CALLS = 64;
 
   private final HostedGroups groups;
   private final TidemarkClient client;
@@ -119,7 +128,7 @@ final class OperationValidator {
           return;
         }
       }
-      dispatcher.dispatchOperations(List.of(replaceUnprovableCommit(operation)), session);
+      dispatcher.dispatchOperations(List.of(replaceUnprovableCommit(group, operation)), session);
     } catch (RuntimeException e) {
       session.addResults(KvErrors.createResults(List.of(operation), e));
       session.flushResults();
@@ -130,12 +139,16 @@ final class OperationValidator {
    * Returns a rollback for a late commit whose prewrites may be lost, and otherwise {@code
    * operation}. A rollback answers COMMITTED if an earlier copy of the commit has taken effect.
    */
-  private KvOperation replaceUnprovableCommit(KvOperation operation) {
+  private KvOperation replaceUnprovableCommit(HostedGroup group, KvOperation operation) {
     CommitRequest commit = operation.getCommit();
     long currentTs =
         Timestamps.plus(client.getTimestampClient().estimateCurrentTs(), ESTIMATE_TOLERANCE);
-    if (!LateCommits.isLate(commit, currentTs)
-        || !rejoinMarker.mayHaveRejoinedSince(LateCommits.getPrewriteTs(commit))) {
+    if (!LateCommits.isLate(commit, currentTs)) {
+      return operation;
+    }
+    // The retry of a decided commit must not wait for other groups: its client times out first.
+    group.awaitReadBarrier();
+    if (group.getStore().isKeyLocked(Key.of(commit.getPrimaryKey())) && confirmPrewrites(commit)) {
       return operation;
     }
     return operation.toBuilder()
@@ -144,6 +157,25 @@ final class OperationValidator {
                 .setStartTs(commit.getStartTs())
                 .setPrimaryKey(commit.getPrimaryKey()))
         .build();
+  }
+
+  /**
+   * Returns false if a prewrite of {@code commit} may be lost. A group that has lost entries writes
+   * the marker only when it restarts, so the marker is read after each group has shown a leader.
+   */
+  private boolean confirmPrewrites(CommitRequest commit) {
+    Deadline deadline = Deadlines.createDeadline(LEADER_TIMEOUT);
+    try {
+      ConcurrentCalls.runAll(
+          commit.getDependenciesList().stream().map(LogPosition::getGroup).distinct().toList(),
+          CONCURRENT_CALLS,
+          group -> {
+            var _ = client.getAdmin().describeGroup(new GroupId(group), deadline);
+          });
+    } catch (UnavailableException _) {
+      return false;
+    }
+    return !rejoinMarker.mayHaveRejoinedSince(LateCommits.getPrewriteTs(commit));
   }
 
   private void checkIssued(long timestamp) {

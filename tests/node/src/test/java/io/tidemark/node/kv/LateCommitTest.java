@@ -13,6 +13,7 @@ import io.tidemark.api.proto.KvGrpc;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.LogPosition;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.api.proto.TransactionStatus.State;
@@ -34,11 +35,16 @@ class LateCommitTest {
       new InProcessCluster(Map.of("store.history_window", "1h"));
 
   @Test
-  void lateCommitRollsBackOnlyAfterALeaderlessRejoinSinceItsPrewrites() {
+  void lateCommitRollsBackOnlyIfAGroupMayHaveLostItsPrewrites() {
     CommitRequest.Builder beforeRejoin = prewriteKeys("1", LATE_AGE);
     CommitRequest.Builder acrossRejoin = prewriteKeys("2", LATE_AGE);
+    CommitRequest.Builder notRenewed = prewriteKeys("6", Duration.ZERO);
     CommitRequest.Builder renewed = prewriteKeys("3", LATE_AGE);
     assertThat(commitPrimary(beforeRejoin)).isEqualTo(State.COMMITTED);
+    // A group that has lost entries writes no marker while it is down. No node leads this one.
+    CommitRequest.Builder withoutLeader =
+        prewriteKeys("5", LATE_AGE).addDependencies(LogPosition.newBuilder().setGroup(4));
+    assertThat(commitPrimary(withoutLeader)).isEqualTo(State.ROLLED_BACK);
 
     StoreMetadata.of(cluster.getMetadata()).getRejoinMarker().writeMarker();
 
@@ -47,6 +53,7 @@ class LateCommitTest {
     assertThat(commitPrimary(renewed.setPrewriteTs(cluster.getClient().fetchTimestamp())))
         .isEqualTo(State.COMMITTED);
     assertThat(commitPrimary(prewriteKeys("4", Duration.ZERO))).isEqualTo(State.COMMITTED);
+    assertThat(commitPrimary(notRenewed.setHasFailedRenewal(true))).isEqualTo(State.ROLLED_BACK);
     for (String prefix : Set.of("a", "p")) {
       assertThat(cluster.scanPrefix(prefix))
           .containsOnlyKeys(
@@ -63,7 +70,7 @@ class LateCommitTest {
             .setStartTs(Timestamps.minus(currentTs, age))
             .setPrimaryKey(primaryKey)
             .setPrimaryGroup(1)
-            .setExpiryTs(Timestamps.plus(currentTs, TIMEOUT))
+            .setExpiryTs(Timestamps.plus(currentTs, Duration.ofHours(1)))
             .setAllowsLaterCommit(true)
             .addMutations(Mutation.newBuilder().setKey(primaryKey).setValue(ByteString.EMPTY));
     executeOperation(1, KvOperation.newBuilder().setNamesPosition(true).setPrewrite(prewrite));
