@@ -3,6 +3,7 @@ package io.tidemark.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
@@ -61,6 +62,7 @@ class UnprotectedStorageIT {
 
     cli.run("task", "start", "new", storage).assertFailure(ExitCode.FAILURE, REFUSAL);
     cli.run(copy).assertFailure(ExitCode.FAILURE, REFUSAL);
+    cli.run(ObjectArrays.concat(restore, "--dry-run")).assertFailure(ExitCode.FAILURE, REFUSAL);
     cli.run(restore).assertFailure(ExitCode.FAILURE, REFUSAL);
     assertThat(cli.run("backup", "list", storage, "--json").readJson()).hasSize(1);
     cli.run("task", "wait", "old", "--until=now").assertSuccess();
@@ -80,6 +82,8 @@ class UnprotectedStorageIT {
     cli.run("task", "start", "new", storage).assertSuccess();
     assertThat(readStorageWarning().isNull()).isTrue();
     cli.run(copy).assertSuccess();
+    cli.run(ObjectArrays.concat(restore, "--dry-run")).assertSuccess();
+    assertThat(cli.run("backup", "list", storage, "--json").readJson()).hasSize(2);
     cli.run(restore).assertSuccess();
   }
 

@@ -111,13 +111,18 @@ record Continuation(
     }
   }
 
+  /** Throws if {@code task start} would refuse {@code store}. It writes only probe objects. */
+  void checkStorage(ObjectStore store) {
+    ConditionalWriteProbe.checkStorage(store, new BackupLayout(task, child).getRootDirectory());
+  }
+
   /** Creates the child's checkpoint object, and then pins the restored time in the parent. */
   void pinBase(RecoveryPoint point, RestoreReservation restore, String clusterId) {
     checkBase(point);
     Backup parent = point.backup();
     ObjectStore store = parent.store();
     BackupLayout layout = new BackupLayout(task, child);
-    ConditionalWriteProbe.checkStorage(store, layout.getRootDirectory());
+    checkStorage(store);
     var link =
         new ParentLink(
             restore.source(),

@@ -274,13 +274,15 @@ public final class RestoreDriver implements AutoCloseable {
     if (request.continuesBackup()) {
       Continuation.checkBase(point);
       // The child is registered when an abort is no longer possible, so it is checked now.
+      var continuation =
+          Continuation.planChild(restore.deriveChildId(), point.backup(), request.location());
       TaskSpec child =
-          Continuation.planChild(restore.deriveChildId(), point.backup(), request.location())
-              .createSpec(
-                  restore.ranges(), cluster.target().fetchTimestamp(), cluster.countNodes());
+          continuation.createSpec(
+              restore.ranges(), cluster.target().fetchTimestamp(), cluster.countNodes());
       restore = restore.withChildName(child.name());
       registry.checkContinuation(restore, child);
       admissionCheck.accept(child);
+      continuation.checkStorage(point.backup().store());
     }
     return restore;
   }
