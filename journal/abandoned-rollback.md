@@ -35,6 +35,20 @@ is one more concurrent process. Commands of 0.6.0 hold no znode, so the nodes wa
 The comparison scans the ranges, but only in this case and without a fence. The record also lets that command write the audit entries, so nodes
 need no right to the audit log. After an abort, the repetition begins a new rollback: nothing was written, and its `undo_ts` covers the writes since.
 
+### Two repetitions that still deleted writes
+
+A model that tested this design found two ways to exit 0 and delete a client's later write, without any message about the first rollback.
+
+- With `--to=-40s`, the timestamp differed. The command was a new rollback, and removed the finished record on its way.
+- The repetition removed the record and then scanned the ranges. It was killed during the scan, and run again.
+
+The first fix moved the scan before the removal, and made a command for another time fail once. The test still failed: its kill now landed between the removal and the error message.
+A loop that repeats a failed command would also have deleted the writes on its next pass. The cause was that a refusal removed the record, so that the same command line changed its meaning.
+
+Now no refusal removes it. The record of a finished rollback refuses every command for its ranges, except an exact repetition that finds them unchanged. Only `--abort` removes it otherwise.
+A relative time is refused even for unchanged ranges, because it now lies later, possibly after the bad write. The cost is one more command before a deliberate second rollback.
+A command that dies after it has removed the record of its own success is indistinguishable from one that exited; the audit log has its result.
+
 ## Costs and limits
 
 In one run each on a loaded machine, the range took writes again 30.2 s after `SIGKILL`, and 29.8 s after `SIGSTOP`. The woken command exited 1 and wrote nothing.
@@ -46,5 +60,6 @@ In one run each on a loaded machine, the range took writes again 30.2 s after `S
 
 ## Tests
 
-`RollbackResumptionIT.nodesFinishAKilledRollbackAndItsRepetitionKeepsLaterWrites` and `nodesAbortAKilledRollbackAndTheNextCommandBeginsAnew`;
+`RollbackResumptionIT.nodesFinishAKilledRollbackAndItsRepetitionKeepsLaterWrites`, `everyRepetitionKeepsTheWritesSinceAnUnreportedCommit`
+and `nodesAbortAKilledRollbackAndTheNextCommandBeginsAnew`;
 `ClusterRollbackTargetTest.nodeAbortsAnUnpreparedRollbackOnlyOnceNoProcessRunsIt` and `resumptionReportsARollbackThatANodeHasFinished`.

@@ -36,6 +36,7 @@ import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -195,7 +196,26 @@ class RollbackResumptionIT {
     assertThat(readValue()).isEqualTo("later");
     assertThat(runOnBackup("backup", "audit").assertSuccess().stdout())
         .contains("undo_ts=", "commit_ts=");
+    runRollbackCommand("--abort").assertSuccess();
     runRollbackCommand("--yes").assertSuccess();
+    assertThat(readValue()).isEqualTo("old");
+  }
+
+  @Test
+  void everyRepetitionKeepsTheWritesSinceAnUnreportedCommit() {
+    crashRollback(oldTime, Event.FINISHED);
+    writeValue("later");
+    // A relative time has a later value in each run.
+    var laterTime = new RecoveryTarget.At(oldTime.timestamp() + 1);
+
+    for (RecoveryTarget time : List.of(laterTime, oldTime, oldTime, laterTime)) {
+      assertThatThrownBy(() -> runRollback(time, storageUrl, () -> {}))
+          .hasMessageContainingAll("had already committed", "undo_ts=", "--abort");
+    }
+
+    assertThat(runRollbackCommand("--abort").readJson().get("aborted_count").asInt()).isZero();
+    assertThat(readValue()).isEqualTo("later");
+    var _ = runRollback(laterTime, storageUrl, () -> {});
     assertThat(readValue()).isEqualTo("old");
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.restore.RollbackTarget.CommitPlan;
 import io.tidemark.restore.operation.OperationMachine;
 import io.tidemark.restore.operation.OperationRequest;
@@ -55,11 +56,6 @@ public record PendingRollback(
     return phase == Phase.FINISHING;
   }
 
-  /** Returns whether only the end in the groups remains, which needs no backup. */
-  boolean isEnding() {
-    return phase == Phase.FINISHING || phase == Phase.ABORTING;
-  }
-
   /** Returns whether this version has results that {@code other} lacks. */
   boolean isAfter(PendingRollback other) {
     return (isDecided() && !other.isDecided()) || (isApplied() && !other.isApplied());
@@ -87,6 +83,17 @@ public record PendingRollback(
 
   /** Returns the error for a command that asks for another state in these ranges. */
   InvalidInputException createConflict() {
+    if (isApplied()) {
+      return new InvalidInputException(
+          "rollback %s of task '%s' had already committed the state at %s in ranges %s, at %s with undo_ts=%d; this command has written nothing, because it would discard every write since; to do that, first run it with --abort, which only removes the record of that rollback"
+              .formatted(
+                  id,
+                  scope.task(),
+                  Timestamps.format(restoredTs),
+                  ranges,
+                  Timestamps.format(commitTs),
+                  requireStaged().undoTs()));
+    }
     return new InvalidInputException(
         "an unfinished rollback or restore of task '%s' holds ranges %s; resume it with the same ranges and %s, or run it with --abort"
             .formatted(scope.task(), ranges, formatResumeOptions()));

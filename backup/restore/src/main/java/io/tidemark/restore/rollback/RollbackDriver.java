@@ -3,17 +3,13 @@ package io.tidemark.restore.rollback;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
-import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
-import io.tidemark.api.TidemarkException;
-import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.api.restore.RollbackTarget.StoredRollback;
@@ -113,7 +109,8 @@ public final class RollbackDriver implements AutoCloseable {
     checkTarget(scope, point);
     KeyRanges ranges = scope.mapRanges(point.ranges());
     registry.listRollbacks().stream()
-        .filter(rollback -> rollback.ranges().overlaps(ranges) && !rollback.isEnding())
+        .filter(rollback -> rollback.ranges().overlaps(ranges))
+        .filter(rollback -> rollback.phase() != PendingRollback.Phase.ABORTING)
         .forEach(rollback -> logger.warn("{}", rollback.createConflict().getMessage()));
     if (!scope.addsPrefix()) {
       return compareState(
@@ -157,36 +154,16 @@ public final class RollbackDriver implements AutoCloseable {
       OperationRunner.BackupSource<RollbackOperation> backup) {
     List<RollbackOperation> unfinished =
         listOperations(rollback -> rollback.phase() != PendingRollback.Phase.ABORTING);
-    RollbackOperation operation =
-        runner.runRequest(
-            request, recoveryTarget, unfinished, backup, point -> beginRollback(request, point));
-    PendingRollback finished = operation.getResult();
-    if (!operation.hasSeenFence()) {
-      checkUnchanged(finished);
-    }
-    return finished;
+    return runner
+        .runRequest(
+            request, recoveryTarget, unfinished, backup, point -> beginRollback(request, point))
+        .getResult();
   }
 
   /**
-   * The command may repeat one that died, or ask for a second rollback. Both have the same result
-   * only while no client has written.
+   * Aborts the unfinished rollbacks of the scope's task and prefix that overlap its ranges, and
+   * returns their number. It reports and removes the record of a finished one.
    */
-  private void checkUnchanged(PendingRollback finished) {
-    StateChecksum checksum =
-        Streams.stream(target.scanRanges(finished.ranges()))
-            .map(pair -> StateChecksum.of(pair.getKey().getBytes(), pair.getValue().toByteArray()))
-            .reduce(StateChecksum.EMPTY, StateChecksum::plus);
-    if (!checksum.equals(finished.requireStaged().summary().checksum())) {
-      throw new TidemarkException(
-          "rollback %s had already committed, at %s with undo_ts=%d, and its ranges have changed since; this command has written nothing; run it again only to discard those changes too"
-              .formatted(
-                  finished.id(),
-                  Timestamps.format(finished.commitTs()),
-                  finished.requireStaged().undoTs()));
-    }
-  }
-
-  /** Aborts the unfinished rollbacks of the scope's task and prefix that overlap its ranges. */
   public int abortRollbacks(RollbackScope scope) {
     List<RollbackOperation> operations =
         listOperations(
@@ -196,7 +173,7 @@ public final class RollbackDriver implements AutoCloseable {
                     && rollback.scope().ranges().overlaps(scope.ranges()));
     return (int)
         (operations.isEmpty() ? listLostRollbacks(scope.mapRanges(scope.ranges())) : operations)
-            .stream().filter(runner::abortOperation).count();
+            .stream().filter(this::abortRollback).count();
   }
 
   @Override
@@ -225,16 +202,29 @@ public final class RollbackDriver implements AutoCloseable {
         .toList();
   }
 
-  /** Reports and removes the rollbacks in {@code ranges} that a node or a dead command ended. */
-  private void removeEndedRollbacks(KeyRanges ranges) {
+  /** Returns false if {@code operation} has committed, or has ended before. */
+  private boolean abortRollback(RollbackOperation operation) {
+    if (!operation.hasFinished()) {
+      return runner.abortOperation(operation);
+    }
+    operation.acceptLaterWrites();
+    runner.commitOperation(operation);
+    return false;
+  }
+
+  /**
+   * Reports and removes the rollbacks in {@code ranges} that a node or a dead command aborted.
+   * Throws for any other: this command may repeat it, because a relative time differs in each run.
+   */
+  private void removeAbortedRollbacks(KeyRanges ranges) {
     for (PendingRollback other : registry.listRollbacks()) {
       if (other.ranges().overlaps(ranges)) {
-        if (!other.isEnding()) {
+        if (other.phase() != PendingRollback.Phase.ABORTING) {
           throw other.createConflict();
         }
         var operation = new RollbackOperation(context, other);
         Outcome outcome = runner.runSteps(operation, Intent.COMMIT);
-        if (outcome != (other.isApplied() ? Outcome.COMMITTED : Outcome.ABORTED)) {
+        if (outcome != Outcome.ABORTED) {
           throw operation.createFailure(outcome);
         }
       }
@@ -243,7 +233,7 @@ public final class RollbackDriver implements AutoCloseable {
 
   private RollbackOperation beginRollback(OperationRequest request, RecoveryPoint point) {
     RollbackScope scope = RollbackScope.of(request);
-    removeEndedRollbacks(scope.mapRanges(point.ranges()));
+    removeAbortedRollbacks(scope.mapRanges(point.ranges()));
     checkTarget(scope, point);
     // A stalled backup refuses the rollback here, before any range is read-only.
     waitForUndo(scope, point.ranges(), target.fetchTimestamp());

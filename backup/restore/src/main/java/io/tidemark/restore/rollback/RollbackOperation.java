@@ -2,9 +2,11 @@ package io.tidemark.restore.rollback;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.api.restore.RollbackTarget.CommitPlan;
@@ -20,6 +22,7 @@ import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.rollback.RollbackDriver.Event;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -52,6 +55,7 @@ public final class RollbackOperation implements Operation {
 
   private Phase phase = Phase.UNRECORDED;
   private boolean hasSeenFence;
+  private boolean acceptsLaterWrites;
   private boolean isCommitAnnounced;
   private String abortReason = "another command or a node has aborted it";
 
@@ -92,9 +96,15 @@ public final class RollbackOperation implements Operation {
     return rollback;
   }
 
-  /** Returns false if another process had lifted all fences, so that clients may have written. */
-  boolean hasSeenFence() {
-    return hasSeenFence;
+  /** Returns whether another process has committed it and lifted all fences. */
+  boolean hasFinished() {
+    return readProgress().phase() == Phase.APPLIED
+        && Collections.disjoint(readGroups(), List.of(GroupState.FENCED, GroupState.PREPARED));
+  }
+
+  /** Permits the removal of the record although clients have written since the commit. */
+  void acceptLaterWrites() {
+    acceptsLaterWrites = true;
   }
 
   @Override
@@ -245,6 +255,14 @@ public final class RollbackOperation implements Operation {
         context.listener().onEvent(Event.DAMAGED, rollback);
       } else if (rollback.isApplied()) {
         context.listener().onEvent(Event.FINISHED, rollback);
+        // The command may repeat one that died, or ask for a second rollback. Both have the same
+        // result only while no client has written. Otherwise the record stays, and refuses each
+        // further repetition too.
+        if (!hasSeenFence
+            && !acceptsLaterWrites
+            && !computeChecksum().equals(rollback.requireStaged().summary().checksum())) {
+          throw rollback.createConflict();
+        }
       }
     }
     registry.removeRollback(id);
@@ -273,6 +291,12 @@ public final class RollbackOperation implements Operation {
               "another command has finished or aborted rollback %s, or a node has aborted it; 'tidemark backup audit' shows any commit"
                   .formatted(id);
         });
+  }
+
+  private StateChecksum computeChecksum() {
+    return Streams.stream(target.scanRanges(ranges))
+        .map(pair -> StateChecksum.of(pair.getKey().getBytes(), pair.getValue().toByteArray()))
+        .reduce(StateChecksum.EMPTY, StateChecksum::plus);
   }
 
   private void announceCommit() {
