@@ -153,10 +153,13 @@ class BackupCommandsIT {
       long startTs = new BackupCatalog(store).readCheckpoint(layout).task().startTs();
       String name = layout.generateCompactedLogDirectory(startTs, startTs + 1) + "manifest";
       store.putImmutable(name, new byte[1]);
+      byte[] window = store.getObject(layout.getWindowName()).orElseThrow().content();
+      store.deleteObjects(List.of(layout.getWindowName()));
 
       CliResult result = fixture.getCli().run("backup", "describe", storage, "--task=drill");
 
       store.deleteObjects(List.of(name));
+      store.putImmutable(layout.getWindowName(), window);
       assertThat(result.assertSuccess().stderr()).contains("Pass --encryption-keyset");
     }
   }
