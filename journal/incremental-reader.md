@@ -37,6 +37,17 @@ messages. The price is that a period which exceeds the memory costs two reads of
 
 Removing the join, the published lineages, the version check or the limit each made tests fail.
 
+## What a tester found
+
+A model ran steady, resumed, paused and copy followers through node and owner kills, a rollback, a storage outage, compaction and a key
+rotation. All equaled the ordinary read. It found two bugs:
+
+- **Resuming on a lagging copy hid lost writes.** The follower reused the rule of `backup changes --to`, which takes a time between the parent's
+  checkpoint and the child's start for "no change". That is true of this storage, but the consumer had printed later writes from the lost bucket.
+  A follower now refuses every time between the restored one and the child's start.
+- **A replaced directory stalled it for ever,** because it retried on one handle. It now opens the storage again after each outage, which costs
+  one read of the uncompacted log's footers.
+
 ## Measured
 
 One run on a 32-core machine that other builds kept at a load of 40 to 100: three nodes, MinIO, 3,000 writes/s with long and orphaned

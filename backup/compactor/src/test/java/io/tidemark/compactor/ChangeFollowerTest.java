@@ -218,6 +218,21 @@ class ChangeFollowerTest extends MaintenanceFixture {
     assertThatThrownBy(follower::followSuccessor).hasMessageContaining("has its own history");
   }
 
+  /** The reader has followed another storage, of which this one is a lagging copy. */
+  @Test
+  void refusesToResumeAtATimeThatOnlyALostParentHadPublished() {
+    source.runWorkload(3, 2);
+    long restoredTs = source.openBackup().getCheckpointTs();
+    source = source.continueBackup(restoredTs);
+    source.runWorkload(3, 2);
+
+    assertThatThrownBy(() -> createFollower(store, restoredTs + 1))
+        .hasMessageContaining("lacks any write of its parent");
+    fromTs = restoredTs;
+    startFollower(store);
+    assertFollowsToCheckpoint();
+  }
+
   /** Locks, reordered and repeated uploads, compaction, storage failures and restarts. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})

@@ -8,6 +8,7 @@ import io.tidemark.runtime.text.Json;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,6 +98,28 @@ class FollowChangesIT {
   }
 
   @Test
+  void continuesAfterItsDirectoryWasReplaced() throws Exception {
+    Cli cli = fixture.getCli();
+    Path storage = Files.createDirectory(directory.resolve("storage"));
+    String storageOption = "--storage=file://" + storage;
+    cli.run("task", "start", "local", "--prefix=marker", storageOption).assertSuccess();
+    cli.run("task", "wait", "local", "--until=now").assertSuccess();
+    startProcess("backup", "changes", storageOption, "--task=local", "--from=earliest", "--follow");
+    readUntilNow();
+
+    cli.run("task", "pause", "local").assertSuccess();
+    Path original = Files.move(storage, directory.resolve("original"));
+    Path replacement = Files.createDirectory(directory.resolve("replacement"));
+    Files.move(original.resolve("local"), replacement.resolve("local"));
+    Files.move(replacement, storage);
+    cli.run("task", "resume", "local").assertSuccess();
+    readUntilNow();
+    cli.run("task", "remove", "local").assertSuccess();
+
+    assertThat(writes).hasSize(2);
+  }
+
+  @Test
   void needsEitherAnEndOrFollow() {
     Cli cli = fixture.getCli();
     cli.run(createArguments("changes", "--from=now"))
@@ -114,7 +137,11 @@ class FollowChangesIT {
     List<String> arguments =
         new ArrayList<>(List.of(createArguments("changes", "--follow", "--encoding=hex")));
     arguments.addAll(List.of(options));
-    Process process = fixture.getCli().start(arguments.toArray(String[]::new));
+    startProcess(arguments.toArray(String[]::new));
+  }
+
+  private void startProcess(String... arguments) {
+    Process process = fixture.getCli().start(arguments);
     followers.add(process);
     BlockingQueue<String> lines = new LinkedBlockingQueue<>();
     Thread.startVirtualThread(() -> process.inputReader(UTF_8).lines().forEach(lines::add));

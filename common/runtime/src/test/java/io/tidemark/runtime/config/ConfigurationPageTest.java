@@ -17,7 +17,10 @@ class ConfigurationPageTest {
     for (JsonNode section :
         new TomlMapper().readTree(ClusterConfig.class.getResourceAsStream("defaults.toml"))) {
       section.forEachEntry(
-          (key, value) -> expectedRows.add("| `%s` | `%s` |".formatted(key, value.asString())));
+          (key, value) ->
+              expectedRows.add(
+                  "| `%s` | `%s` |"
+                      .formatted(key, value.isArray() ? value.toString() : value.asString())));
     }
     assertThat(Path.of("../../docs/configuration.md")).content().contains(expectedRows);
   }

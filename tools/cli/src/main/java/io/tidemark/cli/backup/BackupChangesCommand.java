@@ -149,22 +149,25 @@ final class BackupChangesCommand extends BaseCommand {
   }
 
   private void followChanges(KeyRanges ranges) {
-    try (ObjectStore store = backupOptions.openStore();
-        var follower =
-            new ChangeFollower(
-                backupOptions.createSelector(store),
-                fromTs,
-                ranges,
-                temporaryDirectory.getResources())) {
-      new FollowLoop(follower, this::printProgress)
-          .runUntilStopped(
-              this::printWrite,
-              this::printRangeDelete,
-              resolvedTs -> {
-                printJsonLine(new Resolved(resolvedTs));
-                checkOutput();
-              },
-              /* stopsAtEnd= */ backupOptions.getIncarnation().isPresent());
+    try (var loop =
+        new FollowLoop(
+            backupOptions::openStore,
+            (store, afterTs) ->
+                new ChangeFollower(
+                    backupOptions.createSelector(store),
+                    afterTs,
+                    ranges,
+                    temporaryDirectory.getResources()),
+            fromTs,
+            this::printProgress)) {
+      loop.runUntilStopped(
+          this::printWrite,
+          this::printRangeDelete,
+          resolvedTs -> {
+            printJsonLine(new Resolved(resolvedTs));
+            checkOutput();
+          },
+          /* stopsAtEnd= */ backupOptions.getIncarnation().isPresent());
     }
   }
 
