@@ -33,6 +33,9 @@ the source's older rows. A group that has lost nodes gets its leader only throug
 skipped group with a leader queued the other repairs, and the test had a single replica, which takes that one. The repair of a third group could make the same direct change.
 The rule now sits in the one function that every transition calls, so no way out of the skipped state omits it.
 
+**A refusal that left a record.** Only the nodes refused a restore or a rollback, after its command had recorded it. The abort then needed the given-up group, so the command failed
+after over 30 s and the record stayed. Both commands now read `/lossy-overrides` first. The nodes keep their check, for an operation that was already running.
+
 **Records of release 0.6.0.** Treating every skipped group as blocking would make a running cluster read-only by its upgrade. And letting such a group win would erase the writes
 since it was skipped. So `was_skipped` keeps meaning that writes may have happened. Such a group returns only if it has to erase nothing, and otherwise stays fenced with its files.
 A group is given up only under protocol version 4, because a node of 0.6.0 would go on taking writes. Existing conflict files stay, and the manual keeps their format.

@@ -10,6 +10,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.BeginRestoreRequest;
 import io.tidemark.api.proto.EndRestoreRequest;
 import io.tidemark.api.proto.GroupAdminResponse;
@@ -27,6 +28,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -47,6 +49,7 @@ public final class ClusterRestoreTarget implements RestoreTarget {
   private final LeaderCaller caller;
   private final Duration timeout;
   private final Document<GroupTable> groupTable;
+  private final Document<LossyOverrides> overrides;
 
   /** {@link #close} closes {@code client}. */
   public ClusterRestoreTarget(
@@ -55,6 +58,15 @@ public final class ClusterRestoreTarget implements RestoreTarget {
     caller = new LeaderCaller(client.getRouteCache(), channels);
     timeout = config.client().operationTimeout();
     groupTable = StoreMetadata.of(metadata).getGroupTable();
+    overrides = StoreMetadata.of(metadata).getLossyOverrides();
+  }
+
+  @Override
+  public void checkWritable() {
+    Optional<String> reason = overrides.readValue().findReadOnlyReason();
+    if (reason.isPresent()) {
+      throw new TidemarkException(reason.get());
+    }
   }
 
   @Override

@@ -67,6 +67,11 @@ final class ClusterRollbackTarget implements RollbackTarget {
   }
 
   @Override
+  public void checkWritable() {
+    restoreTarget.checkWritable();
+  }
+
+  @Override
   public long fetchTimestamp() {
     return client.fetchTimestamp();
   }

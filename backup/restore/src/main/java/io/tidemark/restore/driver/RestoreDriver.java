@@ -257,6 +257,7 @@ public final class RestoreDriver implements AutoCloseable {
   }
 
   private RestoreReservation planRestore(RecoveryPoint point, RestoreRequest request) {
+    cluster.target().checkWritable();
     for (UnfinishedRestore other : registry.listUnfinishedRestores()) {
       if (other.reservation().ranges().overlaps(point.ranges())) {
         throw other.createConflict();

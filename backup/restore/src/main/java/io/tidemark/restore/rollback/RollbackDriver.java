@@ -233,6 +233,7 @@ public final class RollbackDriver implements AutoCloseable {
 
   private RollbackOperation beginRollback(OperationRequest request, RecoveryPoint point) {
     RollbackScope scope = RollbackScope.of(request);
+    target.checkWritable();
     removeAbortedRollbacks(scope.mapRanges(point.ranges()));
     checkTarget(scope, point);
     // A stalled backup refuses the rollback here, before any range is read-only.

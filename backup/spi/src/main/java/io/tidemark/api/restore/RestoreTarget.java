@@ -27,6 +27,12 @@ public interface RestoreTarget extends AutoCloseable {
    */
   record StoredRestores(Map<String, KeyRanges> rangesByUnfinishedId, List<String> committedIds) {}
 
+  /**
+   * Throws if the store refuses every restore now. It precedes the record of a new one, which an
+   * abort could not remove from such a store.
+   */
+  default void checkWritable() {}
+
   /** Returns a timestamp that is greater than every one that the cluster has issued. */
   long fetchTimestamp();
 

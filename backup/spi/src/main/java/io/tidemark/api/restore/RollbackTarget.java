@@ -77,6 +77,12 @@ public interface RollbackTarget extends AutoCloseable {
 
   SpaceCheck beginSpaceCheck(KeyRanges ranges);
 
+  /**
+   * Throws if the store refuses every rollback now. It precedes the record of a new one, which an
+   * abort could not remove from such a store.
+   */
+  default void checkWritable() {}
+
   /** Returns a timestamp that is greater than every one that the store has issued. */
   long fetchTimestamp();
 

@@ -117,13 +117,7 @@ public final class HostedGroups {
 
   /** Keeps exactly the unrepaired and the skipped groups from serving. */
   synchronized void applyOverrides(LossyOverrides overrides) {
-    List<GroupId> givenUpGroups = overrides.listWriteBlockingGroups();
-    Optional<String> newReason =
-        givenUpGroups.isEmpty()
-            ? Optional.empty()
-            : Optional.of(
-                "the cluster is read-only, because an override has given up the groups %s; bring back their disks, or restore a backup into a new cluster"
-                    .formatted(givenUpGroups));
+    Optional<String> newReason = overrides.findReadOnlyReason();
     // A group with older rows must not be both unfenced and writable between the two steps.
     if (newReason.isPresent()) {
       setReadOnlyReason(newReason);

@@ -42,6 +42,16 @@ public record LossyOverrides(List<LossyOverride> overrides) {
         .toList();
   }
 
+  /** Describes why the cluster takes no writes, if it takes none. */
+  public Optional<String> findReadOnlyReason() {
+    List<GroupId> givenUpGroups = listWriteBlockingGroups();
+    return givenUpGroups.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the cluster is read-only, because an override has given up the groups %s; bring back their disks, or restore a backup into a new cluster"
+                .formatted(givenUpGroups));
+  }
+
   /**
    * Records an override of {@code group}.
    *

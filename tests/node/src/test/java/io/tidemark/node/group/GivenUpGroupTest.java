@@ -85,6 +85,8 @@ class GivenUpGroupTest {
     RestoreTarget restoreTarget = cluster.getRestoreTarget();
     try (var rollbackTarget =
         adapter.openRollbackTarget(cluster.getConfig(), cluster.getMetadata())) {
+      assertThatThrownBy(restoreTarget::checkWritable).hasMessageContaining(error);
+      assertThatThrownBy(rollbackTarget::checkWritable).hasMessageContaining(error);
       assertThatThrownBy(() -> restoreTarget.reserveRanges("restore", SOURCE, emptyRanges))
           .hasMessageContaining(error);
       assertThatThrownBy(() -> restoreTarget.fenceRanges("restore", SOURCE, emptyRanges))
@@ -107,6 +109,7 @@ class GivenUpGroupTest {
             group -> cluster.awaitLeaderReplica(group).getAppliedRegions().containsKey(MOVED_KEY))
         .containsExactly(TARGET);
     assertThat(cluster.scanPrefix("c/")).isEqualTo(newValues);
+    restoreTarget.checkWritable();
     cluster.putValues(oldValues);
     assertThat(cluster.scanPrefix("c/")).isEqualTo(oldValues);
   }
