@@ -80,5 +80,7 @@ For the same reason only a *new* copy inherits.
 - Two locations with one URL can exchange their windows. A new encrypted copy at its source's URL is refused; an existing one continues.
 - An untagged window that names a damaged manifest stops maintenance until `backup repair`, which leaves a gap in place of that log.
 - Between a child's creation and its first manifest, removing the parent's tag and pin and editing the child's checkpoint hides that child.
+- A retired key still makes a valid tag while the keyset has it. Refusing it would gain nothing yet: only `keys` records the retirement, and the same writer can replace that object. It would also
+  untag each ended incarnation that has only retired keys. Removing the key from the keyset does end it, and loses nothing once no object needs the key. `ChildRetentionTest` has expected failures for this and for the older window.
 
 **Tests.** `EditedWindowTest`, `EditedChildTest`, `EditedRetentionTest`, `ChildRetentionTest` and `WindowUpgradeTest`.

@@ -61,3 +61,16 @@ A rebuilt checkpoint was recognized by the cluster ID `unknown`, in two classes,
 A close was recognized by an audit entry. It is now in `ended_by`, in three objects, and only a repair beside an old mirror reads the audit log. Release 0.6.0 ignores all three new fields, so the format version is unchanged.
 
 The tests are `MirrorRepairTest`, `CheckpointMirrorTest`, `CheckpointWriterTest`, `CheckpointLossIT` and `UnprotectedStorageIT`.
+
+## Three errors in the repair
+A model that read the repair suspected all three, and a test reproduced each.
+
+**It dropped the clock steps of a backup of etcd.** Only the checkpoint records them, so a wall time that had been refused resolved again, to a state that lacked writes. The log cannot show a step.
+The repair now records one step over every time that it cannot know: those after a synchronous mirror, and otherwise all, because a step can begin long before it is recorded.
+Deciding in the reader from `rebuilt` would have missed a stale mirror, and readers of 0.6.0 already obey a stored step. The cost is that such a backup restores only to `latest` or a decimal timestamp.
+A checkpoint that an earlier release rebuilt stays as it is. A backup of the bundled store has no steps, and gets none.
+
+**It raised the time, but kept the mirror's offsets.** The next owner searches only the log after the checkpoint for offsets that are not recorded, so it cannot fill the hole, which would explain one observed stall.
+The repair now extends each stream through the stored segments and compacted logs up to the first hole, as an owner does. It does not after a fork, which ends the task.
+
+**Its removal did not reach the mirror.** After a second loss, of `checkpoint.json` and the final copy, an owner restored the running task from the mirror. The repair now writes the mirror as every other removal does.

@@ -14,3 +14,7 @@ The coordinator refuses if the retention is shorter than the current one and the
 because a paused task would expire the same times when it resumes. Programs that call `UpdateTask` themselves are unchanged.
 
 **Test.** `TaskUpdateIT.retentionThatExpiresRestorableTimesNeedsConfirmation`.
+
+The first version read the earliest time without checking the window's tag. Raising `earliest_ts` without a key therefore skipped the confirmation, and the compactor then
+regained those times and expired them. For an encrypted task the check now uses only an authenticated window, and otherwise the task's start. It can thus name times that have already expired.
+`TaskUpdateIT.editedWindowDoesNotBypassTheConfirmation` tests that.

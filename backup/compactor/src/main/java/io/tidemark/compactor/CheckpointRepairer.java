@@ -1,10 +1,14 @@
 package io.tidemark.compactor;
 
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointMirror;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.archive.checkpoint.EndCause;
@@ -27,6 +31,7 @@ import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.WindowRepair;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.read.VersionHistory;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
 import java.util.ArrayList;
@@ -141,16 +146,24 @@ public final class CheckpointRepairer {
             lost.copy().filter(copy -> copy.publication().isPresent()).orElseGet(this::deriveBase));
     Checkpoint origin = lost.copy().orElse(base.checkpoint());
     var log = LogBounds.surveyLog(base);
+    // Only a task that continues needs the last offsets, and a fork ends it.
+    Map<GroupId, OffsetRange> streams =
+        lost.copy().isPresent() && log.forkBoundary().isEmpty()
+            ? log.extendStreams(origin.streams())
+            : log.streams();
     LongFunction<Checkpoint> raiseCheckpoint =
         checkpointTs ->
             CheckpointTransitions.raiseLostCheckpoint(
                 origin,
                 new Publication(
-                    checkpointTs, base.getPublication().snapshot(), log.streams(), log.lineages()));
+                    checkpointTs, base.getPublication().snapshot(), streams, log.lineages()));
     Checkpoint upperBound = raiseCheckpoint.apply(log.maxTs());
     Checkpoint checkpoint =
-        raiseCheckpoint.apply(
-            findProvenTs(upperBound, log.forkBoundary().map(ForkBoundary::getSafeEndPosition)));
+        addUnknownClockSteps(
+            origin,
+            raiseCheckpoint.apply(
+                findProvenTs(
+                    upperBound, log.forkBoundary().map(ForkBoundary::getSafeEndPosition))));
     long provenTs = checkpoint.getBaselineTs();
     List<String> omissions = new ArrayList<>(log.problems());
     log.forkBoundary()
@@ -176,6 +189,22 @@ public final class CheckpointRepairer {
         log.forkBoundary().isPresent() ? closeCheckpoint(checkpoint) : checkpoint,
         Optional.of(base.window()),
         omissions);
+  }
+
+  /**
+   * Only the checkpoint records the clock steps of a sidecar's backup, so this refuses each wall
+   * time for which {@code origin} may lack one. A step can begin long before it is recorded, and
+   * only a synchronous mirror is recent.
+   */
+  private Checkpoint addUnknownClockSteps(Checkpoint origin, Checkpoint raised) {
+    long afterTs =
+        new CheckpointMirror(store, layout).isMaintained()
+            ? origin.getBaselineTs()
+            : origin.task().startTs() - 1;
+    return VersionHistory.hasVersionRecords(raised) && afterTs < raised.getBaselineTs()
+        ? CheckpointTransitions.addClockSteps(
+            raised, List.of(new ClockStep(afterTs, raised.getBaselineTs() + 1)))
+        : raised;
   }
 
   private long findProvenTs(Checkpoint upperBound, Optional<String> logEndPosition) {

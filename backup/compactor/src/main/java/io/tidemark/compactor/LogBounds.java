@@ -1,6 +1,9 @@
 package io.tidemark.compactor;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
@@ -12,6 +15,7 @@ import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.proto.StreamInterval;
 import io.tidemark.catalog.Backup;
 import io.tidemark.coverage.ForkDetector;
 import io.tidemark.restore.proof.LogProof;
@@ -34,6 +38,7 @@ import java.util.stream.Stream;
  * @param maxTs no later time can be proven
  * @param streams the first offset of each stream. A node can open the stream of an ended task again
  *     at a later offset, and its reports then prove nothing.
+ * @param storedOffsets the offsets of the intact segments and the compacted logs
  * @param lineages the longest lineages, or after a fork those of the checkpoint
  * @param forkBoundary present after a fork
  */
@@ -41,6 +46,7 @@ record LogBounds(
     List<String> problems,
     long maxTs,
     Map<GroupId, OffsetRange> streams,
+    Map<GroupId, RangeSet<Long>> storedOffsets,
     Map<GroupId, Lineage> lineages,
     Optional<ForkBoundary> forkBoundary) {
   private static final int MAX_CONCURRENT_READS = 64;
@@ -58,6 +64,8 @@ record LogBounds(
     Map<GroupId, Long> firstOffsets = new HashMap<>();
     var forkDetector = new ForkDetector();
     ReplayState state = readReplayState(backup);
+    Map<GroupId, RangeSet<Long>> storedOffsets = new HashMap<>();
+    addIntervals(storedOffsets, state.getStoredIntervalsList());
     state
         .getReportedIntervalsList()
         .forEach(
@@ -89,6 +97,7 @@ record LogBounds(
             problems.add(String.valueOf(e.getMessage()));
           }
         }
+        addIntervals(storedOffsets, footer.getIntervalsList());
         SegmentFooters.getLineages(footer).forEach(forkDetector::recordLineage);
         for (StreamFlushMessage stream : footer.getReport().getStreamsList()) {
           firstOffsets.merge(new GroupId(stream.getGroup()), stream.getFirstOffset(), Math::min);
@@ -106,10 +115,36 @@ record LogBounds(
         List.copyOf(problems),
         maxTs,
         Maps.transformValues(firstOffsets, offset -> new OffsetRange(offset, offset)),
+        storedOffsets,
         forkDetector.findFork().isPresent()
             ? publishedLineages
             : forkDetector.extendLineages(publishedLineages),
         forkDetector.findFork().map(fork -> findForkBoundary(backup, state, fork.lastValidTs())));
+  }
+
+  /** Returns each stream from its first offset up to the first hole after {@code recorded}. */
+  Map<GroupId, OffsetRange> extendStreams(Map<GroupId, OffsetRange> recorded) {
+    Map<GroupId, OffsetRange> extended = new HashMap<>();
+    streams.forEach(
+        (group, start) -> {
+          OffsetRange prefix = recorded.getOrDefault(group, start);
+          Range<Long> next =
+              storedOffsets
+                  .getOrDefault(group, TreeRangeSet.create())
+                  .rangeContaining(prefix.last());
+          long lastOffset = next == null ? prefix.last() : next.upperEndpoint();
+          extended.put(group, new OffsetRange(Math.min(start.first(), prefix.first()), lastOffset));
+        });
+    return extended;
+  }
+
+  private static void addIntervals(
+      Map<GroupId, RangeSet<Long>> offsets, List<StreamInterval> intervals) {
+    for (StreamInterval interval : intervals) {
+      offsets
+          .computeIfAbsent(new GroupId(interval.getGroup()), _ -> TreeRangeSet.create())
+          .add(Range.closedOpen(interval.getFirstOffset(), interval.getLastOffset()));
+    }
   }
 
   /** It reads the footers again, because only their end shows which times precede the fork. */

@@ -76,6 +76,7 @@ final class AgentWrittenBackup {
   /** One group, led by its own node. */
   final class Group {
     private final GroupId id;
+    private final long firstOffset;
     private final FlushRun run;
     private final List<Change> changelog = new ArrayList<>();
     private final Map<Change, Decision> decisionsByChange = new HashMap<>();
@@ -87,6 +88,11 @@ final class AgentWrittenBackup {
     Lineage.LeaderEpoch epoch;
 
     private Group(int number, RegionSet regions) {
+      this(number, regions, /* firstOffset= */ 0);
+    }
+
+    private Group(int number, RegionSet regions, long firstOffset) {
+      this.firstOffset = firstOffset;
       this.regions = regions;
       id = new GroupId(number);
       run =
@@ -99,7 +105,11 @@ final class AgentWrittenBackup {
                   Integer.MAX_VALUE,
                   30),
               number);
-      run.resumeStream(id, new OffsetRange(0, 0));
+      run.resumeStream(id, new OffsetRange(firstOffset, firstOffset));
+    }
+
+    private OffsetRange getOffsets() {
+      return new OffsetRange(firstOffset, firstOffset + changelog.size());
     }
 
     /** Commits a put, or sometimes a delete. */
@@ -143,7 +153,9 @@ final class AgentWrittenBackup {
     }
 
     private ChangeBatch readChanges(OffsetRange offsets) {
-      List<Change> changes = changelog.subList((int) offsets.first(), (int) offsets.last());
+      List<Change> changes =
+          changelog.subList(
+              (int) (offsets.first() - firstOffset), (int) (offsets.last() - firstOffset));
       return new ChangeBatch(
           offsets.first(),
           changes,
@@ -158,7 +170,7 @@ final class AgentWrittenBackup {
               new WatermarkWithLocks(
                   new Watermark(
                       id,
-                      changelog.size(),
+                      getOffsets().last(),
                       nowTs,
                       task.startTs(),
                       regions,
@@ -223,6 +235,11 @@ final class AgentWrittenBackup {
     }
   }
 
+  /** Returns a group for all keys, to use instead of the others. */
+  Group createSingleGroup(long firstOffset) {
+    return new Group(4, RegionSet.of(KeyRange.ALL), firstOffset);
+  }
+
   /** Starts an unpublished child whose base is the state at {@code restoredTs}. */
   AgentWrittenBackup continueBackup(long restoredTs) {
     var child =
@@ -283,7 +300,7 @@ final class AgentWrittenBackup {
   /** Publishes the current time, with the whole changelog of each of {@code groups}. */
   void publishCheckpoint(Group... groups) {
     for (Group group : groups) {
-      publishedStreams.put(group.id, new OffsetRange(0, group.changelog.size()));
+      publishedStreams.put(group.id, group.getOffsets());
     }
     var publication =
         new Publication(

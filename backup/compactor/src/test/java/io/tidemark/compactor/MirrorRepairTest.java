@@ -3,6 +3,9 @@ package io.tidemark.compactor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
@@ -11,11 +14,14 @@ import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.archive.checkpoint.EndCause;
 import io.tidemark.catalog.BackupLocation;
+import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs a checkpoint beside its copies. The mirror is that of release 0.6.0, and is stale. */
@@ -177,6 +183,74 @@ class MirrorRepairTest extends MaintenanceFixture {
     assertThat(readCheckpoint()).isEqualTo(initial);
   }
 
+  /** An owner searches only the log after the checkpoint for offsets that are not recorded. */
+  @Test
+  void repairRaisesTheOffsetsWithTheTime() {
+    Checkpoint lost = loseCheckpointAfterTheMirrorStalls();
+
+    repairCheckpoint(/* isRunByCluster= */ true);
+
+    assertThat(readCheckpoint().streams()).isEqualTo(lost.streams());
+  }
+
+  @Test
+  void repairRecordsNoOffsetAfterAMissingSegment() {
+    source.runWorkload(2, 2);
+    copyCheckpoint(source.layout.getMirrorCheckpointName());
+    source.runWorkload(2, 2);
+    var lowGroup = new GroupId(1);
+    OffsetRange expected = readCheckpoint().streams().get(lowGroup);
+    source.lowGroup.commitWrite("a");
+    var _ = source.lowGroup.sealSegment();
+    source.runWorkload(2, 2);
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    Checkpoint planned = createRepairer().planRepair(_ -> true).orElseThrow().checkpoint();
+
+    assertThat(planned.streams()).containsEntry(lowGroup, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void repairRefusesWallTimesOnlyOfASidecar(boolean isSidecar, boolean hasMirror) {
+    // The offsets of a sidecar are timestamps.
+    var group = source.createSingleGroup(isSidecar ? AgentWrittenBackup.START_TS : 0);
+    for (int second = 0; second < 8; second++) {
+      group.commitWrite("key");
+      source.flushGroups(group);
+      if (hasMirror && second == 1) {
+        copyCheckpoint(source.layout.getMirrorCheckpointName());
+      }
+    }
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    repairCheckpoint(/* isRunByCluster= */ true);
+
+    for (long timestamp : List.of(getTimestamp(0), getTimestamp(5), getTimestamp(8))) {
+      assertThat(resolveTime(timestamp, /* isWallTime= */ false)).isEqualTo(timestamp);
+      if (isSidecar) {
+        assertThatThrownBy(() -> resolveTime(timestamp, /* isWallTime= */ true))
+            .hasMessageContainingAll("is ambiguous", "backup repair");
+      } else {
+        assertThat(resolveTime(timestamp, /* isWallTime= */ true)).isEqualTo(timestamp);
+      }
+    }
+  }
+
+  private long resolveTime(long timestamp, boolean isWallTime) {
+    return RecoveryPoint.resolveTarget(
+            store, getLocation(), new RecoveryTarget.At(timestamp, isWallTime), KeyRanges.ALL)
+        .timestamp();
+  }
+
+  private BackupLocation getLocation() {
+    return new BackupLocation("file:///unused", source.layout, null);
+  }
+
+  private CheckpointRepairer createRepairer() {
+    return new CheckpointRepairer(store, getLocation());
+  }
+
   private Checkpoint loseCheckpointAfterTheMirrorStalls() {
     source.runWorkload(2, 2);
     copyCheckpoint(source.layout.getMirrorCheckpointName());
@@ -201,8 +275,7 @@ class MirrorRepairTest extends MaintenanceFixture {
   }
 
   private void repairCheckpoint(boolean isRunByCluster) {
-    var repairer =
-        new CheckpointRepairer(store, new BackupLocation("file:///unused", source.layout, null));
+    CheckpointRepairer repairer = createRepairer();
     repairer.applyRepair(repairer.planRepair(_ -> isRunByCluster).orElseThrow());
   }
 }

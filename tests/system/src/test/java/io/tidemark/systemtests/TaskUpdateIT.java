@@ -9,6 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.systemtests.fixture.Cli;
@@ -86,6 +90,37 @@ class TaskUpdateIT {
       assertThat(fixture.readCheckpoint(layout).task().retention()).contains(Duration.ofMillis(1));
       // A longer retention expires nothing that the current one keeps.
       cli.run("task", "update", "payments", "--retention=2ms").assertSuccess();
+    }
+  }
+
+  @Test
+  void editedWindowDoesNotBypassTheConfirmation(@TempDir Path directory) {
+    try (var fixture = new TaskFaultFixture(directory, new ClusterOptions().setNodeCount(1))) {
+      Path keysetFile = directory.resolve("keyset.json");
+      Keysets.createKeyset(keysetFile);
+      BackupLayout layout =
+          fixture.startTask(
+              fixture
+                  .createOptions(TASK, Duration.ofSeconds(1))
+                  .withRetention(RETENTION)
+                  .withEncryptionKeyset(keysetFile));
+      fixture.waitForAdvance(layout);
+      long startTs = fixture.readCheckpoint(layout).task().startTs();
+      long editedTs = Timestamps.plus(startTs, Duration.ofDays(1));
+      StoredWindow.openObject(fixture.storage, layout, Encryption.NONE)
+          .updateValue(
+              StateObject.BRIEF_RETRIES,
+              stored ->
+                  stored.map(
+                      found ->
+                          StoredWindow.ofTrusted(
+                              found.window().toBuilder().setEarliestTs(editedTs).build())));
+
+      Cli.forCluster(fixture.cluster)
+          .run("task", "update", "payments", "--retention=1ms")
+          .assertFailure(ExitCode.FAILURE, "from %s to".formatted(Timestamps.toInstant(startTs)));
+
+      assertThat(fixture.readCheckpoint(layout).task().retention()).contains(RETENTION);
     }
   }
 

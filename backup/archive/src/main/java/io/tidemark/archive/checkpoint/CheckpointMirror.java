@@ -7,6 +7,7 @@ import io.tidemark.archive.StateObject;
 import io.tidemark.archive.StateObject.Version;
 import io.tidemark.archive.WriteSender;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StorageAccessException;
 import io.tidemark.storage.StoredObject;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,15 @@ public final class CheckpointMirror {
       lastVersion = object.writeVersion(expected, current.map(Version::etag), writeSender);
     }
     isRetired = policy == MirrorPolicy.RETIRE;
+  }
+
+  /** The final copy is the second object of a removal, so a failing mirror does not delay one. */
+  void storeRemoval(Checkpoint removed, WriteSender writeSender) {
+    try {
+      storeCheckpoint(removed, MirrorPolicy.PRESERVE, writeSender);
+    } catch (UnavailableException | StorageAccessException e) {
+      logger.warn("The mirror lacks the removal: {}", e.getMessage());
+    }
   }
 
   private Optional<Version<Optional<Content>>> findVersion() {

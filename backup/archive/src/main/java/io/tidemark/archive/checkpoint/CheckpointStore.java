@@ -9,7 +9,6 @@ import io.tidemark.archive.StateObject.Version;
 import io.tidemark.archive.WriteSender;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.ObjectStore;
-import io.tidemark.storage.StorageAccessException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,20 +141,11 @@ public final class CheckpointStore {
       stored = object.writeVersion(next, Optional.of(current.etag()), writeSender);
     }
     if (isRemoval) {
-      mirrorRemoval(next);
+      mirror.storeRemoval(next, writeSender);
     } else {
       mirror.storeCheckpoint(next, mirrorPolicy.get(), writeSender);
     }
     lastVersion = stored;
-  }
-
-  /** The final copy is the second object of a removal, so a failing mirror does not delay one. */
-  private void mirrorRemoval(Checkpoint removed) {
-    try {
-      mirror.storeCheckpoint(removed, MirrorPolicy.PRESERVE, writeSender);
-    } catch (UnavailableException | StorageAccessException e) {
-      logger.warn("The mirror lacks the removal: {}", e.getMessage());
-    }
   }
 
   /**

@@ -4,6 +4,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.StateObject;
+import io.tidemark.archive.WriteSender;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
@@ -107,6 +108,7 @@ public record LostCheckpoint(
         .writeVersion(repaired, etag);
     if (isRemoved(repaired)) {
       new FinalCheckpoint(store, layout).createCopy(repaired);
+      new CheckpointMirror(store, layout).storeRemoval(repaired, WriteSender.DIRECT);
     }
   }
 

@@ -276,6 +276,20 @@ class CheckpointMirrorTest {
   }
 
   @Test
+  void lossOfTheFinalCopyTooDoesNotUndoARemovalByARepair() {
+    deleteCheckpoint();
+    LostCheckpoint lost = LostCheckpoint.findLoss(store, LAYOUT).orElseThrow();
+    Checkpoint copy = lost.copy().orElseThrow();
+    Checkpoint removed = CheckpointTransitions.closeCheckpoint(copy, copy, EndCause.REPAIR);
+    lost.storeCheckpoint(removed);
+    store.deleteObjects(List.of(LAYOUT.getCheckpointName(), LAYOUT.getFinalCheckpointName()));
+
+    assertThat(openOwnerStore().applyTransition(createClaim(SUCCESSOR)))
+        .isInstanceOf(TransitionResult.Rejected.class);
+    assertThat(readCheckpoint()).isEqualTo(removed);
+  }
+
+  @Test
   void damagedMirrorIsIgnoredAndReplaced() {
     store.deleteObjects(List.of(LAYOUT.getMirrorCheckpointName()));
     store.putImmutable(LAYOUT.getMirrorCheckpointName(), new byte[1]);

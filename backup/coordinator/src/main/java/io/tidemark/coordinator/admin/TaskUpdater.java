@@ -83,7 +83,7 @@ record TaskUpdater(CoordinatorContext context) {
     if (!isShorter || checkpoint.publication().isEmpty()) {
       return;
     }
-    Instant earliestTime = Timestamps.toInstant(storage.readEarliestTs());
+    Instant earliestTime = Timestamps.toInstant(storage.readAuthenticatedEarliestTs());
     Instant checkpointTime = Timestamps.toInstant(checkpoint.findCheckpointTs().orElseThrow());
     // The checkpoint of a paused task jumps to the current time when the task resumes.
     Instant limitTime = Comparators.max(checkpointTime, Instant.now()).minus(retention);

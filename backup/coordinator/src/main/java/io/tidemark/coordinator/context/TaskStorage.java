@@ -127,6 +127,17 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
                         readCheckpoint().publication().map(Publication::snapshot).orElse(""))));
   }
 
+  /** As {@link #readEarliestTs}, but no edit without the task's keyset can raise the result. */
+  public long readAuthenticatedEarliestTs() {
+    Encryption encryption = loadEncryption();
+    return encryption.isEnabled()
+        ? StoredWindow.readWindow(store, getLayout(), encryption)
+            .filter(StoredWindow::isTrusted)
+            .map(stored -> WindowContents.getEarliestTs(stored.window()))
+            .orElse(spec.startTs())
+        : readEarliestTs();
+  }
+
   public AuditLog openAuditLog() {
     return new AuditLog(store, getLayout());
   }

@@ -57,7 +57,7 @@ public record RecoveryPoint(Backup backup, long timestamp, KeyRanges ranges) {
     Optional<ClockStep> step = backup.checkpoint().findClockStep(timestamp);
     if (step.isPresent()) {
       throw new InvalidInputException(
-          "time %s is ambiguous: the backup's clock stepped back or disagreed with another, so the writes made between %s and %s can have later timestamps; pass a time outside that period, 'latest', or a decimal timestamp, which 'backup changes' prints for each write"
+          "time %s is ambiguous: the backup's clock stepped back or disagreed with another, or 'backup repair' could not rule that out, so the writes made between %s and %s can have later timestamps; pass a time outside that period, 'latest', or a decimal timestamp, which 'backup changes' prints for each write"
               .formatted(
                   Timestamps.toInstant(timestamp),
                   Timestamps.format(step.get().afterTs()),

@@ -11,6 +11,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.ShardDirectory;
 import io.tidemark.api.source.VersionRecords;
+import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.CompactedLogEntry;
@@ -139,9 +140,14 @@ public final class VersionHistory {
   }
 
   static boolean hasVersionRecords(Backup backup) {
+    return hasVersionRecords(backup.checkpoint());
+  }
+
+  /** Returns whether a sidecar has written the backup, with timestamps from the timeline. */
+  public static boolean hasVersionRecords(Checkpoint checkpoint) {
     // The offsets of a sharded source are timestamps too, but its own.
-    return !backup.checkpoint().streams().containsKey(ShardDirectory.GROUP)
-        && backup.checkpoint().streams().values().stream()
+    return !checkpoint.streams().containsKey(ShardDirectory.GROUP)
+        && checkpoint.streams().values().stream()
             .anyMatch(offsets -> offsets.first() >= MIN_SIDECAR_OFFSET);
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.restore.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
@@ -22,6 +23,8 @@ import io.tidemark.catalog.BackupLocation;
 import io.tidemark.catalog.Retentions;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +87,42 @@ class ChildRetentionTest {
 
     store.putImmutable(layout.getKeyRecordName(), new byte[100]);
     assertThat(Retentions.readMinRetention(Backup.open(store, layout, keyset))).isEmpty();
+  }
+
+  /** Expected to fail: storage alone cannot show that a newer window has existed. */
+  @Test
+  void knownIssueChildTakesAReplayedEarlierRetention() {
+    byte[] earlierWindow = store.getObject(layout.getWindowName()).orElseThrow().content();
+    Duration expected = Duration.ofDays(90);
+    writeCheckpoint(store, expected);
+    recordRetention(keyset, expected);
+    writeCheckpoint(store, RETENTION);
+    assertThat(planChild().retention()).isEqualTo(expected);
+    store.deleteObjects(List.of(layout.getWindowName()));
+    store.putImmutable(layout.getWindowName(), earlierWindow);
+
+    Duration retention = planChild().retention();
+
+    assertThatThrownBy(() -> assertThat(retention).isEqualTo(expected))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 720H");
+  }
+
+  /** Expected to fail: every key of the keyset authenticates a window. */
+  @Test
+  void knownIssueRetiredKeyAuthenticatesAWindow() throws IOException {
+    Keyset retiredKeyset = keyset;
+    Path rotatedFile = Files.copy(keyset.getFile(), directory.resolve("rotated.json"));
+    Keysets.rotateKeyset(rotatedFile);
+    keyset = loadKeyset(rotatedFile);
+    var records = new KeyRecordStore(store, layout);
+    records.addKey(keyset);
+    records.retireKey(retiredKeyset.getPrimaryKeyId());
+    recordRetention(retiredKeyset, Duration.ofSeconds(1));
+
+    boolean isTrusted = Backup.open(store, layout, keyset).isWindowTrusted();
+
+    assertThatThrownBy(() -> assertThat(isTrusted).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   private void recordRetention(Encryption encryption, Duration retention) {
