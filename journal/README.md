@@ -85,6 +85,8 @@ The other entries follow by topic.
 - [Using the product at its limits](limits.md)
 - [Why long and bulk transactions did not commit](lock-expiry.md)
 - [The test suite on two cores](two-cores.md)
+- [Running the test suites side by side](ci-time.md)
+- [Testing the fixes of 0.7.0](audit-0.7.0.md)
 
 ## Lag
 
@@ -139,6 +141,7 @@ The other entries follow by topic.
 - [A second copy, and Object Lock](second-copy.md)
 - [Backing up a store without timestamps: etcd](other-stores.md)
 - [One incremental reader of the log](incremental-reader.md)
+- [One extension of the boundary, for stores like a sharded MongoDB](store-boundary.md)
 
 ## Cost of a write
 

@@ -62,6 +62,9 @@ With one endpoint, a member that `--force-new-cluster` has split off looks like 
   The unbounded column is calculated. A bound at the end of the previous page's common prefix was rejected on paper: it visits a subtree once for each child, about 128 times for random keys.
   Bisection with count requests costs the visits that it should save.
 
+A retest found that the rule for a majority counted members, not endpoints. A split-off member and a new one that also advertised its address, as members
+behind one service name do, were two of three. Each endpoint now names at most one member.
+
 ## Tests
 
 `SelectedClusterTest`, `StrayMemberTest`, and `restartedSidecarSkipsAnEndpointOfAnotherCluster` and `followsAnotherClusterOnlyAfterTheLastTaskHasEnded` in `SourceHistoryTest`.

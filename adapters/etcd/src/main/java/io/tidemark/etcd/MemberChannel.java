@@ -20,7 +20,9 @@ import io.tidemark.etcd.proto.MemberListResponse;
 import io.tidemark.etcd.proto.RangeRequest;
 import io.tidemark.etcd.proto.ResponseHeader;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -117,18 +119,29 @@ final class MemberChannel implements AutoCloseable {
             header.getClusterId(),
             header.getMemberId(),
             members.stream().map(Member::getId).collect(toUnmodifiableSet()),
-            members.stream()
-                .filter(this::isNamedInUrl)
-                .map(Member::getId)
-                .collect(toUnmodifiableSet()));
+            selectNamedMembers(members, header.getMemberId(), url.endpoints()));
     identified = new IdentifiedConnection(connectionNumber, identity);
     return identity;
   }
 
-  private boolean isNamedInUrl(Member member) {
-    return member.getClientUrlsList().stream()
-        .anyMatch(
-            clientUrl -> url.endpoints().stream().anyMatch(it -> clientUrl.endsWith("://" + it)));
+  /**
+   * Returns at most one member for each endpoint, because several can advertise one address. It
+   * prefers the member that has answered, which counts in any case.
+   */
+  static Set<Long> selectNamedMembers(
+      List<Member> members, long answeringId, List<HostAndPort> endpoints) {
+    return endpoints.stream()
+        .flatMap(
+            endpoint ->
+                members.stream()
+                    .filter(
+                        member ->
+                            member.getClientUrlsList().stream()
+                                .anyMatch(clientUrl -> clientUrl.endsWith("://" + endpoint)))
+                    .map(Member::getId)
+                    .min(Comparator.comparing(id -> id != answeringId))
+                    .stream())
+        .collect(toUnmodifiableSet());
   }
 
   private List<Member> listMembers() {

@@ -7,7 +7,8 @@ import java.util.Set;
  * What the process behind an endpoint reports about itself.
  *
  * @param memberIds the members that it lists for its cluster
- * @param namedMemberIds those of {@code memberIds} that advertise an endpoint of the URL
+ * @param namedMemberIds those of {@code memberIds} that advertise an endpoint of the URL, at most
+ *     one for each
  */
 record MemberIdentity(
     HostAndPort endpoint,

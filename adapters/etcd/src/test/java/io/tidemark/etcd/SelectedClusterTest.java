@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.etcd.proto.Member;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -76,6 +77,30 @@ class SelectedClusterTest {
         .isEmpty();
     assertThat(SelectedCluster.select(List.of(GROWN, second), 2, EXPECTED_ID, false).strays())
         .containsExactly(GROWN);
+  }
+
+  @Test
+  void countsAnAddressThatTwoMembersOfAStrayAdvertiseOnce() {
+    List<Member> members =
+        List.of(
+            Member.newBuilder()
+                .setId(4)
+                .addClientUrls("http://127.0.0.1:4")
+                .addClientUrls("http://127.0.0.1:1")
+                .build(),
+            Member.newBuilder().setId(1).addClientUrls("http://127.0.0.1:1").build());
+    List<HostAndPort> endpoints = List.of(FORKED.endpoint(), SECOND.endpoint(), THIRD.endpoint());
+    var stray =
+        new MemberIdentity(
+            FORKED.endpoint(),
+            CLUSTER_ID,
+            1,
+            Set.of(1L, 4L),
+            MemberChannel.selectNamedMembers(members, 1, endpoints));
+
+    assertThat(stray.namedMemberIds()).containsExactly(1L);
+    assertThatThrownBy(() -> SelectedCluster.select(List.of(stray), 3, EXPECTED_ID, false))
+        .isInstanceOf(UnavailableException.class);
   }
 
   @Test
