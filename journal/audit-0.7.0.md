@@ -1,7 +1,7 @@
 # Testing the fixes of 0.7.0
 
 Five models that wrote none of the code tested the fixes for 20 to 35 minutes each, with real processes on a heavily loaded machine. They made
-16 finds. Each fix's own entry has its causes.
+17 finds. Each fix's own entry has its causes.
 
 | Part | Finds | The worst |
 |---|---|---|
@@ -9,12 +9,16 @@ Five models that wrote none of the code tested the fixes for 20 to 35 minutes ea
 | The store and rollback | 3 | A given-up group of three replicas returned without the repair that a single replica got, and reads returned older rows. |
 | etcd and `--follow` | 6 | A split-off member and one added member counted as a majority, and the task followed them. |
 | Merge records and sharded sources | 1 | With several partitions, the reported source version is too low. It is a known issue. |
-| A retest | 1 | The fix for the split-off member counted one address twice. |
+| A retest | 2 | The fix for the split-off member counted one address twice. |
 
-All three losses were in code that had been written to end a loss, and each had passing tests. Each test covered the simplest member of its kind:
+The losses were all in code that had been written to end a loss, and each had passing tests. Each test covered the simplest member of its kind:
 one replica, one stray member, one release of the compactor. Two first fixes also passed their unit test and failed with real processes.
 
-One minor find stays: `backup truncate` beside a compactor of 0.6.0 can truncate nothing, so the changelog says to wait.
+Two minor finds also stay. `backup truncate` beside a compactor of 0.6.0 can truncate nothing, so the changelog says to wait. And `backup repair` leaves an
+outdated `checkpoint.json` of a paused task on MinIO, which is a known issue.
+
+Of the 32 reproductions of wrong answers in 0.6.0, 31 now hold, and so do all 32 without their trigger. The other is a Kubernetes compaction during an outage,
+which still ends the task. Some were adapted to a changed command line or bucket, and a model that had not written the fix compared each with its original.
 
 Two recorded fault runs, one of them through a rolling upgrade from 0.6.0 with about 15,900 commits and 343 moves, had no wrong read, and all 62 exports
 and 3 restores were exact. One recovery took 31.9 s at a load average of 129.
