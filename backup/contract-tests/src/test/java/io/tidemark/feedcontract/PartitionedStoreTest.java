@@ -76,12 +76,11 @@ public final class PartitionedStoreTest extends BackupContract {
     return url;
   }
 
-  /** Always writes to the first partition, whose log has the version records. */
   @Override
   protected void commitRandomTransaction(Random random) {
     store.commitRandomWrites(
         store.getLastVersion() + 1,
-        List.of(PARTITIONS.getFirst(), PARTITIONS.get(random.nextInt(1, PARTITIONS.size()))),
+        PARTITIONS.stream().filter(_ -> random.nextBoolean()).toList(),
         random);
   }
 

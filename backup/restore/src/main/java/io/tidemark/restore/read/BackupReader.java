@@ -130,7 +130,8 @@ public final class BackupReader {
             scan -> scan.scanState(timestamp))) {
       RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
       return cursor.advanceLiveRecord()
-          ? OptionalLong.of(VersionRecords.parseVersion(cursor.decodeChange()))
+          ? new VersionHistory(backup, resources)
+              .findVersion(timestamp, VersionRecords.parseVersion(cursor.decodeChange()))
           : OptionalLong.empty();
     }
   }

@@ -26,9 +26,11 @@ import io.tidemark.restore.sort.VersionPolicy;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -208,6 +210,60 @@ public final class VersionHistory {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the version at {@code timestamp}, where the newest record has {@code recordedVersion}.
+   * It is empty if the records after that time are needed and unreadable.
+   *
+   * <p>Only the first partition writes records: for its own commits, and for the last version of
+   * each interval of the timeline. The versions of an interval have consecutive timestamps, so the
+   * next record determines those of the other partitions' commits.
+   */
+  OptionalLong findVersion(long timestamp, long recordedVersion) {
+    if (backup.checkpoint().streams().size() <= 1) {
+      return OptionalLong.of(recordedVersion);
+    }
+    try {
+      return OptionalLong.of(
+          backup
+              .readWithCurrentWindow(current -> findNextRecord(current, timestamp))
+              .map(next -> VersionRecords.parseVersion(next) - (next.commitTs() - timestamp))
+              .filter(version -> version > recordedVersion)
+              .orElse(recordedVersion));
+    } catch (DamagedBackupException | KeysetException e) {
+      // Damage after a time must leave it restorable.
+      logger.warn("Cannot determine the source's version: {}", e.getMessage());
+      return OptionalLong.empty();
+    }
+  }
+
+  private Optional<Change> findNextRecord(Backup current, long timestamp) {
+    long afterTs = timestamp;
+    for (long untilTs : listLogEnds(current, timestamp)) {
+      long startTs = afterTs;
+      Change next =
+          readRecords(
+                  current,
+                  scan -> scan.scanLog(startTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS),
+                  records -> addEarlierRecords(new Summary(), records, startTs))
+              .oldestRecord;
+      if (next != null) {
+        return Optional.of(next);
+      }
+      afterTs = untilTs;
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the ends of the compacted logs and of the segments after {@code afterTs}, in order. */
+  private static List<Long> listLogEnds(Backup current, long afterTs) {
+    return Stream.concat(
+            current.window().getCompactedLogsList().stream().map(CompactedLogEntry::getUntilTs),
+            Stream.of(current.getCheckpointTs()))
+        .filter(endTs -> endTs > afterTs)
+        .distinct()
+        .toList();
   }
 
   /**
