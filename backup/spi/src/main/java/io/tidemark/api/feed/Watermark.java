@@ -166,6 +166,10 @@ public record Watermark(
     dependencies.stream()
         .filter(dependency -> dependency.lastTs() > baselineTs)
         .forEach(dependency -> merged.merge(dependency.epoch(), dependency, Dependency::mergeWith));
+    return withDependencies(List.copyOf(merged.values()));
+  }
+
+  public Watermark withDependencies(List<Dependency> dependencies) {
     return new Watermark(
         group,
         offset,
@@ -176,7 +180,7 @@ public record Watermark(
         predecessors,
         releasedRegions,
         lineage,
-        List.copyOf(merged.values()));
+        dependencies);
   }
 
   public Watermark withRegions(RegionSet regions) {

@@ -3,7 +3,6 @@ package io.tidemark.cli.bench;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.workload.SeedOption;
-import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.testkit.bench.advancer.AdvancerBenchmark;
 import io.tidemark.testkit.bench.advancer.AdvancerOptions;
 import io.tidemark.testkit.bench.advancer.AdvancerResult;
@@ -47,7 +46,7 @@ final class AdvancerCommand extends BaseCommand {
       names = "--rate",
       paramLabel = "WRITES_PER_S",
       description =
-          "The modeled write rate. Each write locks a random region for 20 ms, and a locked region is reported individually. Default: 1333 for each node.")
+          "The modeled write rate. Each write locks a random region for 20 ms, and every second write adds a dependency on a random group. Default: 1333 for each node.")
   private @Nullable Long rate;
 
   @Option(
@@ -66,8 +65,8 @@ final class AdvancerCommand extends BaseCommand {
   @Option(
       names = "--flush-interval",
       paramLabel = "DURATION",
-      description = "How often each node reports, at most 2s. Default: 250ms.")
-  private Duration flushInterval = TaskOptions.DEFAULT_FLUSH_INTERVAL;
+      description = "How often each node reports, at most 2s. Default: 160ms.")
+  private Duration flushInterval = Duration.ofMillis(160);
 
   @Option(
       names = "--per-region-reports",
@@ -77,8 +76,7 @@ final class AdvancerCommand extends BaseCommand {
   @Option(
       names = "--slow-node-delay",
       paramLabel = "DURATION",
-      description =
-          "Delay one node's report in each flush, and measure the publish from that report. Default: 0s.")
+      description = "Delay the last node's report in each flush. Default: 0s.")
   private Duration slowNodeDelay = Duration.ZERO;
 
   @Option(

@@ -60,6 +60,9 @@ public final class AdvancerBenchmark {
   /** Older than any lock, so that a final watermark never decides the expected checkpoint. */
   private static final Duration MOVE_AGE = Duration.ofSeconds(1);
 
+  /** The share of a flush interval over which the reports of a real cluster arrive. */
+  private static final double REPORT_SPREAD = 0.5;
+
   private final AdvancerOptions options;
   private final Consumer<String> progressListener;
   private final LocalCluster cluster;
@@ -111,7 +114,10 @@ public final class AdvancerBenchmark {
           var client = TidemarkClient.connect(config);
           var fleet = new SyntheticFleet(config)) {
         TaskReference task =
-            tasks.startTask(TaskOptions.of(TASK_NAME, cluster.getStorageUrl()), STEP_TIMEOUT);
+            tasks.startTask(
+                TaskOptions.of(TASK_NAME, cluster.getStorageUrl())
+                    .withFlushInterval(options.flushInterval()),
+                STEP_TIMEOUT);
         var layout = new BackupLayout(TASK_NAME, new IncarnationId(task.getIncarnation()));
         SnapshotRangesResponse snapshotFile =
             writeEmptySnapshot(storage, layout, task.getStartTs());
@@ -163,10 +169,10 @@ public final class AdvancerBenchmark {
     progressListener.accept("Measuring " + owner);
     Duration initialCpuTime = probe.readCpuTime();
     double initialReportBytes = probe.readMetric("tidemark_coordinator_report_bytes_total");
-    var stopwatch = Stopwatch.createStarted();
     List<Double> publishSeconds = runFlushes(options.duration());
     double cpuSeconds = toSeconds(probe.readCpuTime().minus(initialCpuTime));
-    double wallSeconds = toSeconds(stopwatch.elapsed());
+    // Each flush waits for its checkpoint, so the wall time would understate the rates.
+    double nominalSeconds = publishSeconds.size() * toSeconds(options.flushInterval());
     double reportBytes =
         probe.readMetric("tidemark_coordinator_report_bytes_total") - initialReportBytes;
     long heapBytes = probe.measureLiveHeap();
@@ -176,12 +182,12 @@ public final class AdvancerBenchmark {
     checkUnreportedRegion();
     return new AdvancerResult(
         (double) options.regionCount() * publishSeconds.size() / cpuSeconds,
-        cpuSeconds / wallSeconds,
+        cpuSeconds / nominalSeconds,
         toSeconds(rebuildTime),
         heapBytes,
         Quantiles.median().compute(publishSeconds),
         Collections.max(publishSeconds),
-        reportBytes / wallSeconds,
+        reportBytes / nominalSeconds,
         checkpointsExact,
         ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(),
         options.seed());
@@ -200,25 +206,20 @@ public final class AdvancerBenchmark {
     return publishSeconds;
   }
 
-  /** Returns a stopwatch that started with the burst of reports, or with the slow node's report. */
+  /** Returns a stopwatch that started after the last report. */
   private Stopwatch reportFlush(List<Watermark> watermarks) throws InterruptedException {
-    var stopwatch = Stopwatch.createStarted();
-    if (options.slowNodeDelay().isZero()) {
-      fleet.reportFlush(watermarks);
-    } else {
-      int slowIndex = watermarks.size() - 1;
-      fleet.reportFlush(watermarks.subList(0, slowIndex));
-      Thread.sleep(options.slowNodeDelay());
-      stopwatch.reset().start();
-      fleet.reportWatermark(slowIndex, watermarks.get(slowIndex));
-    }
-    return stopwatch;
+    int lastIndex = watermarks.size() - 1;
+    Duration spread = Duration.ofNanos((long) (options.flushInterval().toNanos() * REPORT_SPREAD));
+    fleet.reportFlush(watermarks.subList(0, lastIndex), store.getTransactions(), spread);
+    Thread.sleep(options.slowNodeDelay());
+    fleet.reportWatermark(lastIndex, watermarks.get(lastIndex), store.getTransactions());
+    return Stopwatch.createStarted();
   }
 
   private Duration measureRebuild(String owner) throws InterruptedException {
     List<Watermark> watermarks = closeNextFlush();
     cluster.pauseProcess(owner);
-    fleet.reportFlush(watermarks);
+    fleet.reportFlush(watermarks, store.getTransactions(), Duration.ZERO);
     waitForCheckpoint(
         "the claim of the standby",
         checkpoint -> !checkpoint.owner().orElseThrow().name().equals(owner));
@@ -232,7 +233,7 @@ public final class AdvancerBenchmark {
     long droppedTs = timestampSource.getAsLong();
     store.dropRegion();
     Thread.sleep(MOVE_AGE);
-    fleet.reportFlush(closeNextFlush());
+    fleet.reportFlush(closeNextFlush(), store.getTransactions(), Duration.ZERO);
     Thread.sleep(WRONG_PUBLISH_TIMEOUT);
     checkpointsExact &= checkpoints.readCheckpoint().getBaselineTs() < droppedTs;
   }

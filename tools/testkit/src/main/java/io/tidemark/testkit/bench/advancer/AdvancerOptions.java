@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * The parameters of the advancer benchmark.
  *
- * @param writesPerSecond the modeled write rate, which determines how many regions are locked
+ * @param writesPerSecond the modeled write rate, which determines how many regions are locked, and
+ *     with how many groups each group shares transactions
  * @param deltaReports whether a report lists only what changed, rather than every region
  * @param slowNodeDelay how long after the others one node reports
  * @param jvmOptions additional options for the coordinator processes
@@ -48,6 +49,11 @@ public record AdvancerOptions(
         0,
         MAX_SLOW_NODE_DELAY.toMillis());
     jvmOptions = List.copyOf(jvmOptions);
+  }
+
+  /** Returns the writes of one group in one flush interval. */
+  int getWritesPerFlush() {
+    return (int) (writesPerSecond * flushInterval.toMillis() / 1000 / nodeCount);
   }
 
   /** Returns how many regions of each report a lock holds below the closed timestamp. */

@@ -6,11 +6,10 @@ import java.util.Locale;
  * The figures of one run.
  *
  * @param regionReportsPerCpuSecond regions advanced, however encoded, over the owner's CPU time
- * @param cpuCores the owner's CPU time over wall time, all threads included
+ * @param cpuCores the owner's CPU time for each flush over the flush interval, all threads included
  * @param rebuildSeconds from the claim of a standby that has never been owner to its first publish
  * @param heapBytes the owner's heap after a full collection
- * @param publishMedianSeconds from the first report of a flush, or from the slow node's, until
- *     storage shows its checkpoint
+ * @param publishMedianSeconds from the last report of a flush until storage shows its checkpoint
  * @param checkpointsExact whether every flush led to exactly the expected checkpoint, including
  *     flushes that omitted one region
  */

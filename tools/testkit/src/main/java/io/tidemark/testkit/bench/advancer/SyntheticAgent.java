@@ -30,6 +30,9 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
   /** The mean number of segments that a real report relies on, at the default interval. */
   private static final int LISTED_SEGMENT_COUNT = 60;
 
+  private static final long BACKLOG_BYTES = 300_000;
+  private static final long BACKLOG_LIMIT_BYTES = 8L << 30;
+
   private final Deque<SegmentReference> segments = new ArrayDeque<>();
   private final Stopwatch silence = Stopwatch.createStarted();
   private final String name;
@@ -54,7 +57,8 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
   }
 
   /** Reports a segment that ends at {@code watermark} and is in the stored {@code objectName}. */
-  synchronized void reportFlush(Watermark watermark, String objectName) {
+  synchronized void reportFlush(
+      Watermark watermark, TransactionHistory transactions, String objectName) {
     var segment = SegmentReference.newBuilder().setSequence(++sequence).setObjectName(objectName);
     segment
         .addIntervalsBuilder()
@@ -64,7 +68,12 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
     if (segments.size() > LISTED_SEGMENT_COUNT) {
       segments.remove();
     }
-    var stream = new StreamFlush(0, watermark.foldRecentLocks(KeyRanges.ALL));
+    var stream =
+        new StreamFlush(
+            0,
+            watermark
+                .foldRecentLocks(KeyRanges.ALL)
+                .withDependencies(transactions.listDependencies(watermark.group())));
     var report = new FlushReport(incarnation, name, /* runId= */ 1, sequence, List.of(stream));
     latestUploads =
         new RunUploads(name, report.runId(), List.copyOf(segments), Optional.of(report));
@@ -89,7 +98,9 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
       update
           .getStatusBuilder()
           .addStreamsBuilder()
-          .setGroup(segments.getLast().getIntervals(0).getGroup());
+          .setGroup(segments.getLast().getIntervals(0).getGroup())
+          .setBacklogBytes(BACKLOG_BYTES)
+          .setBacklogLimitBytes(BACKLOG_LIMIT_BYTES);
     }
     sentUploads = latestUploads;
     silence.reset().start();

@@ -13,11 +13,13 @@ import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.RpcServer;
 import io.tidemark.runtime.text.Addresses;
 import io.tidemark.storage.ObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -74,7 +76,8 @@ final class SyntheticFleet implements AutoCloseable {
     for (int index = 0;
         index < Math.min(MAX_OBJECT_COUNT, flushCount * countUploadGroups());
         index++) {
-      objectNames.add("log/synthetic-" + index);
+      // The name is as long as that of a real combined object.
+      objectNames.add("log/synthetic/%060d".formatted(index));
     }
     ConcurrentCalls.runAll(
         objectNames,
@@ -82,20 +85,29 @@ final class SyntheticFleet implements AutoCloseable {
         name -> storage.putImmutable(layout.getRootDirectory() + name, new byte[1]));
   }
 
-  /** Reports each watermark from the node with the same index, all in one burst. */
-  void reportFlush(List<Watermark> watermarks) {
+  /**
+   * Reports each watermark from the node with the same index. The nodes that share an object report
+   * together, and the objects are stored evenly over {@code spread}.
+   */
+  void reportFlush(List<Watermark> watermarks, TransactionHistory transactions, Duration spread)
+      throws InterruptedException {
     flushCount++;
-    IntStream.range(0, watermarks.size())
-        .parallel()
-        .forEach(index -> reportWatermark(index, watermarks.get(index)));
+    long startNanos = System.nanoTime();
+    for (int firstIndex = 0; firstIndex < watermarks.size(); firstIndex += NODES_PER_OBJECT) {
+      long dueNanos = startNanos + spread.toNanos() * firstIndex / watermarks.size();
+      TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+      IntStream.range(firstIndex, Math.min(watermarks.size(), firstIndex + NODES_PER_OBJECT))
+          .parallel()
+          .forEach(index -> reportWatermark(index, watermarks.get(index), transactions));
+    }
   }
 
-  void reportWatermark(int nodeIndex, Watermark watermark) {
+  void reportWatermark(int nodeIndex, Watermark watermark, TransactionHistory transactions) {
     int objectIndex = flushCount * countUploadGroups() + nodeIndex / NODES_PER_OBJECT;
     nodes
         .get(nodeIndex)
         .agent()
-        .reportFlush(watermark, objectNames.get(objectIndex % objectNames.size()));
+        .reportFlush(watermark, transactions, objectNames.get(objectIndex % objectNames.size()));
   }
 
   private int countUploadGroups() {

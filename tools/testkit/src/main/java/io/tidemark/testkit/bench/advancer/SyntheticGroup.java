@@ -5,6 +5,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.FinalWatermark;
+import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.Predecessor;
 import io.tidemark.api.feed.RegionWatermark;
 import io.tidemark.api.feed.Watermark;
@@ -22,6 +23,8 @@ final class SyntheticGroup {
   private static final int MAX_LOCK_AGE_MILLIS = 50;
   private static final int MAX_SLOW_LOCK_AGE_MILLIS = 200;
   private static final double SLOW_LOCK_SHARE = 0.01;
+  private static final int ENTRIES_PER_FLUSH = 12;
+  private static final int MAX_EPOCH_COUNT = 2;
   private static final long KEY_COUNT = 1L << Integer.SIZE;
 
   private final GroupId id;
@@ -30,11 +33,25 @@ final class SyntheticGroup {
 
   private RegionSet regions;
   private long offset;
+  private Lineage lineage;
 
   SyntheticGroup(GroupId id, List<KeyRange> initialRegions) {
     this.id = id;
-
     this.regions = RegionSet.copyOf(initialRegions);
+    lineage = new Lineage(1, 0, List.of(new Lineage.LeaderEpoch(id.value(), 1)));
+  }
+
+  Lineage getLineage() {
+    return lineage;
+  }
+
+  void startLeaderEpoch(Random random) {
+    List<Lineage.LeaderEpoch> epochs = new ArrayList<>(lineage.epochs());
+    epochs.add(new Lineage.LeaderEpoch(random.nextLong(), lineage.index() + 1));
+    if (epochs.size() > MAX_EPOCH_COUNT) {
+      epochs.removeFirst();
+    }
+    lineage = new Lineage(lineage.index() + 1, lineage.closedTs(), epochs);
   }
 
   int getRegionCount() {
@@ -72,7 +89,7 @@ final class SyntheticGroup {
     target.predecessors.add(new Predecessor(region, id, ++offset, handoffTs));
   }
 
-  Watermark closeTimestamp(long closedTs, int lockedRegionCount, Random random) {
+  Watermark closeTimestamp(long closedTs, int lockedRegionCount, long writeCount, Random random) {
     releasedRegions.removeIf(
         released -> released.resolvedTs() < Timestamps.minus(closedTs, FINAL_WATERMARK_LIFETIME));
     predecessors.removeIf(
@@ -84,15 +101,18 @@ final class SyntheticGroup {
             .sorted()
             .map(region -> new RegionWatermark(region, closedTs - chooseLockAge(random)))
             .toList();
+    lineage = new Lineage(lineage.index() + ENTRIES_PER_FLUSH, closedTs, lineage.epochs());
+    offset += writeCount;
     return new Watermark(
         id,
-        ++offset,
+        offset,
         closedTs,
-        /* retentionTs= */ 0,
+        Timestamps.minus(closedTs, PREDECESSOR_LIFETIME.multipliedBy(2)),
         regions,
         lockedRegions,
         predecessors,
-        releasedRegions);
+        releasedRegions,
+        lineage);
   }
 
   private static long chooseLockAge(Random random) {

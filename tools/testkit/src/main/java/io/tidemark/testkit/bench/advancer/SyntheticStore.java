@@ -21,6 +21,12 @@ import java.util.stream.IntStream;
  * regions are in different groups and never coalesce. Each node leads one group. Not thread-safe.
  */
 final class SyntheticStore {
+  /** How often the owner raises a task's hold time, which ends the earlier dependencies. */
+  private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
+
+  /** A payment has four writes in two groups, each of which depends on the other. */
+  private static final int WRITES_PER_DEPENDENCY = 2;
+
   private record Split(SyntheticGroup group, KeyRange left, KeyRange right) {}
 
   private final AdvancerOptions options;
@@ -30,7 +36,10 @@ final class SyntheticStore {
   /** Indexed by the node that leads the group. */
   private final List<SyntheticGroup> groups = new ArrayList<>();
 
+  private final List<SyntheticGroup> groupsById;
+  private final TransactionHistory transactions;
   private int flushCount;
+  private long closeCount;
 
   SyntheticStore(AdvancerOptions options) {
     this.options = options;
@@ -45,6 +54,12 @@ final class SyntheticStore {
               .toList();
       groups.add(new SyntheticGroup(new GroupId(groupIndex + 1), regions));
     }
+    groupsById = List.copyOf(groups);
+    transactions = new TransactionHistory(options.getWritesPerFlush() / WRITES_PER_DEPENDENCY);
+  }
+
+  TransactionHistory getTransactions() {
+    return transactions;
   }
 
   /** Applies one flush interval's share of the splits, merges, moves and leader transfers. */
@@ -63,8 +78,11 @@ final class SyntheticStore {
     long transferCount =
         options.churnPerMinute() == 0 ? 0 : countDueOperations(groups.size() / 10.0);
     for (long index = 0; index < transferCount; index++) {
-
-      Collections.swap(groups, random.nextInt(groups.size()), random.nextInt(groups.size()));
+      int firstIndex = random.nextInt(groups.size());
+      int secondIndex = random.nextInt(groups.size());
+      Collections.swap(groups, firstIndex, secondIndex);
+      groups.get(firstIndex).startLeaderEpoch(random);
+      groups.get(secondIndex).startLeaderEpoch(random);
     }
   }
 
@@ -75,14 +93,19 @@ final class SyntheticStore {
     group.replaceRegions(List.of(group.chooseRegion(random)), List.of());
   }
 
-  /** Returns one watermark for each node. */
+  /** Returns one watermark for each node, without its dependencies. */
   List<Watermark> closeTimestamp(long closedTs) {
+    if (++closeCount % HOLD_INTERVAL.dividedBy(options.flushInterval()) == 0) {
+      transactions.dropFlushesUpTo(closedTs);
+    }
+    transactions.addFlush(closedTs, groupsById.stream().map(SyntheticGroup::getLineage).toList());
     return groups.stream()
         .map(
             group ->
                 group.closeTimestamp(
                     closedTs - random.nextInt(groups.size()),
                     options.getLockedRegionCount(),
+                    Math.max(1, options.getWritesPerFlush()),
                     random))
         .toList();
   }
