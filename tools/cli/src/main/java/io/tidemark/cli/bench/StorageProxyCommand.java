@@ -2,11 +2,9 @@ package io.tidemark.cli.bench;
 
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.workload.SeedOption;
-import io.tidemark.testkit.storage.CloudStorageProfile;
 import io.tidemark.testkit.storage.StorageProxy;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +31,7 @@ final class StorageProxyCommand extends BaseCommand {
   @Override
   protected void execute() throws InterruptedException {
     try (var proxy = new StorageProxy(System.getenv())) {
-      proxy.addRule(new CloudStorageProfile(new Random(seed.getSeed())));
+      proxy.emulateCloudStorage(seed.getSeed());
       String url = proxy.openEndpoint("cluster");
       printResult(Map.of("endpoint_url", url), url);
       Thread.sleep(duration);

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,6 +49,7 @@ public final class StorageProxy implements AutoCloseable {
   private final List<Consumer<StorageWrite>> listeners = new CopyOnWriteArrayList<>();
   private final Striped<ReadWriteLock> objectLocks = Striped.lazyWeakReadWriteLock(1 << 20);
   private final UpstreamClient upstream;
+  private volatile boolean enforcesIfMatch;
 
   /** Creates a proxy for the server that the AWS variables in {@code environment} describe. */
   public StorageProxy(Map<String, String> environment) {
@@ -77,6 +79,15 @@ public final class StorageProxy implements AutoCloseable {
     rules.add(rule);
   }
 
+  /**
+   * Adds the {@link CloudStorageProfile}, and rejects {@code If-Match} for a missing object, as
+   * Amazon S3 does and MinIO does not.
+   */
+  public void emulateCloudStorage(long seed) {
+    enforcesIfMatch = true;
+    addRule(new CloudStorageProfile(new Random(seed)));
+  }
+
   public void removeRule(StorageRule rule) {
     rules.remove(rule);
   }
@@ -92,17 +103,18 @@ public final class StorageProxy implements AutoCloseable {
       switch (chooseFault(request)) {
         case StorageFault.Delay(var duration) -> {
           Thread.sleep(duration);
-          relayResponse(exchange, forwardRequest(request));
+          if (enforcesIfMatch && replacesMissingObject(request)) {
+            sendError(exchange, HttpURLConnection.HTTP_NOT_FOUND, "NoSuchKey");
+          } else {
+            relayResponse(exchange, forwardRequest(request));
+          }
         }
         case StorageFault.Hold(var release) -> {
           release.await();
           relayResponse(exchange, forwardRequest(request));
         }
         case StorageFault.Reject(var status, var errorCode) ->
-            sendResponse(
-                exchange,
-                status,
-                "<Error><Code>%s</Code></Error>".formatted(errorCode).getBytes(UTF_8));
+            sendError(exchange, status, errorCode);
         case StorageFault.LoseRequest() -> {}
         case StorageFault.LoseReply() -> forwardRequest(request);
         case StorageFault.ApplyLate(var delay) -> {
@@ -120,6 +132,15 @@ public final class StorageProxy implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private boolean replacesMissingObject(StorageRequest request)
+      throws IOException, InterruptedException {
+    var probe =
+        new StorageRequest(request.source(), "HEAD", request.uri(), new Headers(), new byte[0]);
+    return request.isPut()
+        && request.headers().containsKey("If-Match")
+        && upstream.sendRequest(probe).statusCode() == HttpURLConnection.HTTP_NOT_FOUND;
   }
 
   private StorageFault chooseFault(StorageRequest request) {
@@ -183,6 +204,12 @@ public final class StorageProxy implements AutoCloseable {
     exchange.getResponseHeaders().putAll(response.headers().map());
     exchange.getResponseHeaders().remove("Transfer-Encoding");
     sendResponse(exchange, response.statusCode(), response.body());
+  }
+
+  private static void sendError(HttpExchange exchange, int status, String errorCode)
+      throws IOException {
+    sendResponse(
+        exchange, status, "<Error><Code>%s</Code></Error>".formatted(errorCode).getBytes(UTF_8));
   }
 
   private static void sendResponse(HttpExchange exchange, int status, byte[] body)

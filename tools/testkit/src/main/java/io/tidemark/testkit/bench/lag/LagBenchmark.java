@@ -8,10 +8,12 @@ import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.launcher.process.Minio;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
+import io.tidemark.storage.S3Settings;
 import io.tidemark.testkit.bench.BackupHarness;
 import io.tidemark.testkit.bench.RunningLoad;
 import io.tidemark.testkit.history.ExpectedState;
-import io.tidemark.testkit.storage.CloudStorageProfile;
 import io.tidemark.testkit.storage.StorageProxy;
 import io.tidemark.testkit.workload.ChurnResult;
 import io.tidemark.testkit.workload.LedgerResult;
@@ -19,9 +21,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -43,7 +45,7 @@ public record LagBenchmark(
   /** Runs the benchmark with all its files under {@code directory}. */
   public LagResult runBenchmark(Path directory) throws IOException, InterruptedException {
     try (var harness = new BackupHarness(directory, options.cluster(), createKeyset(directory));
-        var _ = options.cloudStorage() ? startCloudProxy(harness.getSource()) : null) {
+        var proxy = options.cloudStorage() ? startCloudProxy(harness.getSource()) : null) {
       LocalCluster source = harness.getSource();
       progress.accept(
           "Starting %d nodes in %s, backing up to %s"
@@ -58,7 +60,7 @@ public record LagBenchmark(
         progress.accept("Ramping up");
         Thread.sleep(options.ledger().load().rampUp());
         UsageCounters startCounters = UsageCounters.readCounters(source);
-        LagSummary lag = measureLag(harness, load);
+        LagSummary lag = measureLag(harness, load, proxy);
         ResourceUsage usage =
             UsageCounters.readCounters(source)
                 .computeUsageSince(
@@ -88,7 +90,7 @@ public record LagBenchmark(
   private StorageProxy startCloudProxy(LocalCluster cluster) {
     Minio.checkInstalled();
     var proxy = new StorageProxy(cluster.getEnvironment());
-    proxy.addRule(new CloudStorageProfile(new Random(options.ledger().seed())));
+    proxy.emulateCloudStorage(options.ledger().seed());
     Map<String, String> endpoint = Map.of("AWS_ENDPOINT_URL", proxy.openEndpoint("cluster"));
     for (ProcessSpec process : cluster.listProcesses()) {
       cluster.updateProcess(process.name(), spec -> spec.withEnvironment(endpoint));
@@ -96,10 +98,23 @@ public record LagBenchmark(
     return proxy;
   }
 
-  private LagSummary measureLag(BackupHarness harness, RunningLoad load)
+  /** The observer reads through {@code proxy}, so that the lag includes the latency of its read. */
+  private static ObjectStore openObservedStorage(
+      LocalCluster cluster, @Nullable StorageProxy proxy) {
+    if (proxy == null) {
+      return cluster.openStorage();
+    }
+    Map<String, String> environment = new HashMap<>(cluster.getEnvironment());
+    environment.put("AWS_ENDPOINT_URL", proxy.openEndpoint("observer"));
+    return ObjectStores.open(cluster.getStorageUrl(), S3Settings.fromEnvironment(environment));
+  }
+
+  private LagSummary measureLag(
+      BackupHarness harness, RunningLoad load, @Nullable StorageProxy proxy)
       throws InterruptedException {
     List<LagSample> samples = new ArrayList<>();
-    try (var sampler = LagSampler.open(harness.getStorage(), harness.getLayout())) {
+    try (ObjectStore storage = openObservedStorage(harness.getSource(), proxy);
+        var sampler = LagSampler.open(storage, harness.getLayout())) {
       for (Duration remaining = options.ledger().load().duration();
           remaining.isPositive();
           remaining = remaining.minus(PROGRESS_INTERVAL)) {

@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.catalog.BackupCatalog;
+import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,13 +38,18 @@ public final class LagSampler implements AutoCloseable {
     this.checkpointTs = checkpointReader.getAsLong();
   }
 
-  /** Reads the checkpoint once, and throws if that fails or none has been published. */
+  /**
+   * Reads the checkpoint once, and throws if that fails or none has been published. A read is one
+   * GET: the mirror and the final copy matter only after a deletion of the checkpoint object.
+   */
   public static LagSampler open(ObjectStore storage, BackupLayout layout) {
-    var catalog = new BackupCatalog(storage);
+    String name = layout.getCheckpointName();
     return new LagSampler(
         () ->
-            catalog
-                .readCheckpoint(layout)
+            storage
+                .getObject(name)
+                .map(object -> CheckpointCodec.decodeCheckpoint(name, object.content()))
+                .orElseThrow(() -> new DamagedObjectException(name, "is missing"))
                 .findCheckpointTs()
                 .orElseThrow(
                     () ->
