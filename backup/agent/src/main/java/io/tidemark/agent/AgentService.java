@@ -16,6 +16,8 @@ import io.tidemark.api.proto.CreateKeyCheckValueRequest;
 import io.tidemark.api.proto.CreateKeyCheckValueResponse;
 import io.tidemark.api.proto.FlushNowRequest;
 import io.tidemark.api.proto.FlushNowResponse;
+import io.tidemark.api.proto.LeaveUploaderRequest;
+import io.tidemark.api.proto.LeaveUploaderResponse;
 import io.tidemark.api.proto.ProbeStorageRequest;
 import io.tidemark.api.proto.ProbeStorageResponse;
 import io.tidemark.api.proto.ReadCheckpointRequest;
@@ -89,6 +91,17 @@ final class AgentService extends AgentGrpc.AgentImplBase {
       RelaySegmentRequest request, StreamObserver<RelaySegmentResponse> observer) {
     RpcErrors.sendResponse(
         observer, () -> getAgent(request.getIncarnation()).getCombiner().answerRelay(request));
+  }
+
+  @Override
+  public void leaveUploader(
+      LeaveUploaderRequest request, StreamObserver<LeaveUploaderResponse> observer) {
+    RpcErrors.sendResponse(
+        observer,
+        () -> {
+          getAgent(request.getIncarnation()).getCombiner().removeSender(request.getNode());
+          return LeaveUploaderResponse.getDefaultInstance();
+        });
   }
 
   @Override

@@ -47,16 +47,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Drives the {@link FlushRun} of one incarnation on its own thread. Public methods are thread-safe.
  *
- * <p>A flush may begin while the previous one is being uploaded, so that a slow upload does not
- * take the node off its ticks. During a storage outage the loop holds a few sealed segments and the
- * rest of the backlog stays in the changelog, so memory is bounded and the store is never blocked.
+ * <p>A flush may begin while earlier ones are being uploaded, so that a slow upload does not take
+ * the node off its ticks. During a storage outage the loop holds a few sealed segments and the rest
+ * of the backlog stays in the changelog, so memory is bounded and the store is never blocked.
  */
 public final class FlushLoop implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(FlushLoop.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration FEEDBACK_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_PARALLEL_UPLOADS = 4;
-  private static final int MAX_PARALLEL_FLUSHES = 2;
 
   private final ChangeFeed feed;
   private final Supplier<TaskRecord> currentTask;
@@ -205,7 +204,7 @@ public final class FlushLoop implements AutoCloseable {
   /** Flushes every led group, and retries those that fail, until a flush is due or requested. */
   private void flushAndAwaitNextFlush(FlushRun run, PendingUploads uploads)
       throws InterruptedException, ExecutionException {
-    uploads.awaitUploads(MAX_PARALLEL_FLUSHES - 1);
+    uploads.awaitUploads(MAX_PARALLEL_UPLOADS - 1);
     beginTick();
     flushRequests.drainPermits();
     Set<GroupId> failedGroups = flushGroups(run, uploads, listActiveGroups());
@@ -243,6 +242,7 @@ public final class FlushLoop implements AutoCloseable {
     try (var _ = FlushStage.CLOSE.startTimer()) {
       streams = collector.closeStreams(dueGroups);
       if (streams.isEmpty()) {
+        router.leaveUploader();
         return Sets.intersection(listActiveGroups(), dueGroups).immutableCopy();
       }
       streams.putAll(collector.closeStreams(Sets.difference(listActiveGroups(), dueGroups)));

@@ -35,6 +35,11 @@ final class PendingRelays {
     return lastArrivals.put(node, new Arrival(tick, activeNanos)) != null;
   }
 
+  /** Stops waiting for {@code node}, until it relays again. */
+  void removeNode(String node) {
+    lastArrivals.remove(node);
+  }
+
   /** Returns whether every recent node has relayed for {@code tick} or a later one. */
   boolean isComplete(long tick) {
     return lastArrivals.values().stream().allMatch(arrival -> arrival.tick() >= tick);

@@ -37,6 +37,9 @@ public final class SegmentCombiner implements AutoCloseable {
   /** The longest wait for a node that is late, unless the interval is shorter. */
   private static final Duration MAX_LINGER = Duration.ofMillis(200);
 
+  /** The wait of a batch that has only new senders, such as nodes that change their uploader. */
+  private static final Duration NEW_SENDER_LINGER = Duration.ofMillis(20);
+
   private static final int MAX_OBJECT_BYTES = 16 << 20;
 
   private static final Duration LOCATION_CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -119,6 +122,14 @@ public final class SegmentCombiner implements AutoCloseable {
     }
   }
 
+  /** Stops waiting for the segments of {@code sender}, until it relays one again. */
+  public synchronized void removeSender(String sender) {
+    arrivals.removeNode(sender);
+    if (openBatch != null && arrivals.isComplete(openBatch.firstTick)) {
+      closeBatch(openBatch);
+    }
+  }
+
   @Override
   public synchronized void close() {
     executor.shutdownNow();
@@ -166,9 +177,16 @@ public final class SegmentCombiner implements AutoCloseable {
     }
   }
 
+  private synchronized boolean hasExpectedSender(Batch batch) {
+    return batch.firstTick != Long.MAX_VALUE;
+  }
+
   private String awaitAndUploadBatch(Batch batch) throws InterruptedException {
     try (var _ = FlushStage.COMBINE.startTimer()) {
-      if (!batch.closed.await(linger.toNanos(), TimeUnit.NANOSECONDS)) {
+      long firstWaitNanos = Comparators.min(NEW_SENDER_LINGER, linger).toNanos();
+      if (!batch.closed.await(firstWaitNanos, TimeUnit.NANOSECONDS)
+          && hasExpectedSender(batch)
+          && !batch.closed.await(linger.toNanos() - firstWaitNanos, TimeUnit.NANOSECONDS)) {
         AgentCounters.INCOMPLETE_BATCHES.inc();
       }
     } finally {

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.LeaveUploaderRequest;
 import io.tidemark.api.proto.RelaySegmentRequest;
 import io.tidemark.api.proto.RelaySegmentResponse;
 import io.tidemark.metadata.topology.Member;
@@ -14,9 +15,11 @@ import io.tidemark.storage.RequestHedger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +71,11 @@ public final class SegmentRouter {
   private final SegmentCombiner localCombiner;
   private final RequestHedger latencies = new RequestHedger();
   private final UploaderHealth health = new UploaderHealth();
+
+  /** The uploader that waits for this node's next segment. */
+  private final AtomicReference<Optional<Member>> currentUploader =
+      new AtomicReference<>(Optional.empty());
+
   private List<Member> knownNodes = List.of();
   private List<Member> uploadGroup = List.of();
 
@@ -97,11 +105,36 @@ public final class SegmentRouter {
     return uploader.retryUntilSuccess(() -> raceRoutes(upload));
   }
 
+  /** Tells the uploader that this node has no segment for the current tick. Never blocks. */
+  public void leaveUploader() {
+    switchUploader(Optional.empty());
+  }
+
+  private void switchUploader(Optional<Member> next) {
+    Optional<Member> previous = currentUploader.getAndSet(next);
+    if (previous.isEmpty() || previous.equals(next)) {
+      return;
+    }
+    if (previous.get().name().equals(node)) {
+      localCombiner.removeSender(node);
+    } else {
+      var _ =
+          AgentGrpc.newFutureStub(peers.channels().apply(previous.get()))
+              .withDeadlineAfter(RELAY_TIMEOUT)
+              .leaveUploader(
+                  LeaveUploaderRequest.newBuilder()
+                      .setIncarnation(uploader.getLayout().incarnation().value())
+                      .setNode(node)
+                      .build());
+    }
+  }
+
   private String raceRoutes(Upload upload) throws InterruptedException {
     boolean prefersDirect =
         upload.mode() == Uploader.Mode.BULK || upload.content().size() > MAX_COMBINED_SEGMENT_BYTES;
     List<Route> routes = new ArrayList<>(selectRelays());
     routes.add(prefersDirect ? 0 : routes.size(), new Route(null));
+    switchUploader(Optional.ofNullable(routes.getFirst().relay()));
     long hedgeDelayMillis =
         config.hedgedUploads() && !prefersDirect
             ? HEDGE_DELAY_FACTOR * latencies.getDelayMillis()
