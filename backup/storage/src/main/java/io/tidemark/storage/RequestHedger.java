@@ -66,12 +66,17 @@ public final class RequestHedger {
     latenciesMillis.add(latency.toMillis());
   }
 
-  public synchronized long getDelayMillis() {
-    if (latenciesMillis.size() < MIN_SAMPLE_COUNT) {
-      return INITIAL_DELAY_MILLIS;
-    }
-    return Math.max(
-        MIN_DELAY_MILLIS,
-        (long) Quantiles.percentiles().index(DELAY_PERCENTILE).compute(latenciesMillis));
+  public long getDelayMillis() {
+    return Math.max(MIN_DELAY_MILLIS, computePercentileMillis(DELAY_PERCENTILE));
+  }
+
+  public Duration getMedianLatency() {
+    return Duration.ofMillis(computePercentileMillis(50));
+  }
+
+  private synchronized long computePercentileMillis(int percentile) {
+    return latenciesMillis.size() < MIN_SAMPLE_COUNT
+        ? INITIAL_DELAY_MILLIS
+        : (long) Quantiles.percentiles().index(percentile).compute(latenciesMillis);
   }
 }

@@ -25,6 +25,8 @@ public final class AgentCounters {
   public static final Counter INCOMPLETE_BATCHES =
       registerCounter(
           "incomplete_batches", "Combined objects that waited for a node until the timeout");
+  public static final Counter REPEATED_SEGMENTS =
+      registerCounter("repeated_segments", "Segments of a slow PUT that the next object repeated");
   public static final Counter RELAYED_BYTES =
       registerCounter("relayed_bytes", "Size of the segments handed to uploaders");
   public static final Counter HEDGED_RELAYS =

@@ -1,5 +1,6 @@
 package io.tidemark.agent.upload;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores the segments that nodes relay for one incarnation, in one object per tick. It needs no
  * keyset, and holds nothing that a node would not send again. Thread-safe.
+ *
+ * <p>An object repeats the segments of the previous one while that one's PUT is slow, which hedges
+ * the PUT without another request. See journal/cloud-lag.md.
  */
 public final class SegmentCombiner implements AutoCloseable {
   /** The longest wait for a node that is late, unless the interval is shorter. */
@@ -41,6 +46,12 @@ public final class SegmentCombiner implements AutoCloseable {
   private static final Duration NEW_SENDER_LINGER = Duration.ofMillis(20);
 
   private static final int MAX_OBJECT_BYTES = 16 << 20;
+
+  /** Larger batches suggest a lack of bandwidth, which a second copy would worsen. */
+  private static final int MAX_REPEATED_BYTES = 4 << 20;
+
+  /** A segment's key was checked when it arrived, so it is not stored again much later. */
+  private static final Duration MAX_REPEATED_AGE = Duration.ofSeconds(1);
 
   private static final Duration LOCATION_CHECK_INTERVAL = Duration.ofSeconds(2);
 
@@ -55,7 +66,12 @@ public final class SegmentCombiner implements AutoCloseable {
     final List<RelaySegmentRequest> segments = new ArrayList<>();
     final CountDownLatch closed = new CountDownLatch(1);
     final CompletableFuture<String> objectName = new CompletableFuture<>();
+    final Stopwatch sinceClose = Stopwatch.createUnstarted();
     int sizeBytes;
+
+    /** The earlier batch whose segments the object holds too. */
+    Optional<Batch> repeatedBatch = Optional.empty();
+
     Instant sealTime = Instant.EPOCH;
 
     /** The earliest tick of a segment from an expected node. */
@@ -73,6 +89,10 @@ public final class SegmentCombiner implements AutoCloseable {
       RateLimiter.create(1.0 / LOCATION_CHECK_INTERVAL.toSeconds());
   private volatile boolean isLocationConfirmed;
   private @Nullable Batch openBatch;
+
+  /** The last batch that was closed, until its upload ends. */
+  private @Nullable Batch uploadingBatch;
+
   private Instant lastSealTime = Instant.EPOCH;
 
   /**
@@ -160,6 +180,8 @@ public final class SegmentCombiner implements AutoCloseable {
             batch.objectName.complete(awaitAndUploadBatch(batch));
           } catch (InterruptedException | RuntimeException e) {
             batch.objectName.completeExceptionally(e);
+          } finally {
+            releaseBatch(batch);
           }
         });
     return batch;
@@ -173,7 +195,24 @@ public final class SegmentCombiner implements AutoCloseable {
           batch.segments.stream().mapToLong(RelaySegmentRequest::getClosedTs).max().orElseThrow();
       lastSealTime = Comparators.max(lastSealTime.plusMillis(1), Timestamps.toInstant(closedTs));
       batch.sealTime = lastSealTime;
+      batch.repeatedBatch = Optional.ofNullable(uploadingBatch).filter(this::isWorthRepeating);
+      batch.sinceClose.start();
+      uploadingBatch = batch;
       batch.closed.countDown();
+    }
+  }
+
+  private boolean isWorthRepeating(Batch batch) {
+    Duration age = batch.sinceClose.elapsed();
+    return batch.sizeBytes <= MAX_REPEATED_BYTES
+        && age.compareTo(MAX_REPEATED_AGE) < 0
+        && uploader.isSlowUpload(age);
+  }
+
+  private synchronized void releaseBatch(Batch batch) {
+    batch.repeatedBatch = Optional.empty();
+    if (batch.equals(uploadingBatch)) {
+      uploadingBatch = null;
     }
   }
 
@@ -193,22 +232,28 @@ public final class SegmentCombiner implements AutoCloseable {
       closeBatch(batch);
     }
     checkLocation();
+    List<RelaySegmentRequest> segments = new ArrayList<>();
+    batch.repeatedBatch.ifPresent(repeated -> segments.addAll(repeated.segments));
+    AgentCounters.REPEATED_SEGMENTS.inc(segments.size());
+    segments.addAll(batch.segments);
     byte[] content =
         LogObjects.combineSegments(
-            batch.segments.stream().map(segment -> segment.getContent().toByteArray()).toList());
+            segments.stream().map(segment -> segment.getContent().toByteArray()).toList());
     String name =
         uploader
             .getLayout()
             .generateCombinedName(
                 batch.sealTime,
                 node,
-                Set.copyOf(Lists.transform(batch.segments, RelaySegmentRequest::getRunId)));
+                Set.copyOf(Lists.transform(segments, RelaySegmentRequest::getRunId)));
     try (var _ = FlushStage.PUT.startTimer()) {
       RETRY_POLICY.runWithRetries(
           () -> uploader.attemptUpload(name, content, Uploader.Mode.LOW_LATENCY));
     }
     AgentCounters.COMBINED_OBJECTS.inc();
-    return uploader.getLayout().toRelativeName(name);
+    String relativeName = uploader.getLayout().toRelativeName(name);
+    batch.repeatedBatch.ifPresent(repeated -> repeated.objectName.complete(relativeName));
+    return relativeName;
   }
 
   /**

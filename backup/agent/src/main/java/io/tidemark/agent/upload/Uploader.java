@@ -181,6 +181,11 @@ public final class Uploader implements AutoCloseable {
     }
   }
 
+  /** Returns whether an upload that has been pending for {@code age} is worth storing twice. */
+  boolean isSlowUpload(Duration age) {
+    return config.hedgedUploads() && age.compareTo(hedger.getMedianLatency()) > 0;
+  }
+
   /**
    * Makes one attempt to load the keyset and to write to the owner's location, and throws if either
    * fails.
