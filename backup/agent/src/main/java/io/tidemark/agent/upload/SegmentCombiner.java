@@ -3,11 +3,9 @@ package io.tidemark.agent.upload;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.metrics.FlushStage;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.RelaySegmentRequest;
@@ -18,7 +16,9 @@ import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,8 +53,6 @@ public final class SegmentCombiner implements AutoCloseable {
   /** A segment's key was checked when it arrived, so it is not stored again much later. */
   private static final Duration MAX_REPEATED_AGE = Duration.ofSeconds(1);
 
-  private static final Duration LOCATION_CHECK_INTERVAL = Duration.ofSeconds(2);
-
   /**
    * A throttled PUT is repeated here, so that it does not send the whole upload group elsewhere.
    */
@@ -85,9 +83,12 @@ public final class SegmentCombiner implements AutoCloseable {
   private final IntSupplier maxPendingBytes;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final RateLimiter locationCheckLimiter =
-      RateLimiter.create(1.0 / LOCATION_CHECK_INTERVAL.toSeconds());
-  private volatile boolean isLocationConfirmed;
+  private final Map<String, Long> runIdsBySender = new HashMap<>();
+  private final AtomicLong runChangeCount = new AtomicLong();
+
+  /** The value of {@link #runChangeCount} before the last successful check of the location. */
+  private volatile long checkedRunChangeCount = -1;
+
   private @Nullable Batch openBatch;
 
   /** The last batch that was closed, until its upload ends. */
@@ -160,6 +161,10 @@ public final class SegmentCombiner implements AutoCloseable {
       throw new UnavailableException("uploader '%s' has stopped the task".formatted(node));
     }
     Batch batch = openBatch != null ? openBatch : startBatch();
+    Long previousRunId = runIdsBySender.put(segment.getNode(), segment.getRunId());
+    if (previousRunId != null && previousRunId != segment.getRunId()) {
+      runChangeCount.incrementAndGet();
+    }
     batch.segments.add(segment);
     batch.sizeBytes += segment.getContent().size();
     if (arrivals.recordArrival(segment.getNode(), segment.getTick(), System.nanoTime())) {
@@ -258,21 +263,14 @@ public final class SegmentCombiner implements AutoCloseable {
 
   /**
    * Throws while the storage URL leads to another location than the owner's, where the whole upload
-   * group's objects would be missing. A confirmed location is checked again in the background.
+   * group's objects would be missing. The owner rejects the run of every missing segment, so the
+   * location needs a check only after a sender has started a new run.
    */
   private void checkLocation() {
-    if (!isLocationConfirmed) {
+    long changeCount = runChangeCount.get();
+    if (checkedRunChangeCount != changeCount) {
       uploader.checkOwnerLocation();
-      isLocationConfirmed = true;
-    } else if (locationCheckLimiter.tryAcquire()) {
-      executor.execute(
-          () -> {
-            try {
-              uploader.checkOwnerLocation();
-            } catch (TidemarkException _) {
-              isLocationConfirmed = false; // The next batch reports the error.
-            }
-          });
+      checkedRunChangeCount = changeCount;
     }
   }
 }

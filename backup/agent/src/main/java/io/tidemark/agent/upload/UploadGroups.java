@@ -16,8 +16,11 @@ import java.util.Map;
  * disagree about the upload groups only upload more objects.
  */
 final class UploadGroups {
-  /** Trades PUTs against the object size and the load on an uploader. */
-  static final int MAX_UPLOAD_GROUP_SIZE = 16;
+  // The size limit of an upload group grows with the cluster between these values. It trades PUTs
+  // against the object size and the load on an uploader.
+  private static final int MIN_SIZE_LIMIT = 16;
+  private static final int MAX_SIZE_LIMIT = 32;
+  private static final int TARGET_UPLOAD_GROUP_COUNT = 16;
 
   /**
    * Smaller zones share upload groups: their PUTs would cost more than the traffic between them.
@@ -25,6 +28,11 @@ final class UploadGroups {
   static final int MIN_ZONE_SIZE = 8;
 
   private UploadGroups() {}
+
+  static int computeSizeLimit(int nodeCount) {
+    return Math.clamp(
+        Math.ceilDiv(nodeCount, TARGET_UPLOAD_GROUP_COUNT), MIN_SIZE_LIMIT, MAX_SIZE_LIMIT);
+  }
 
   /**
    * Returns the upload group of {@code node}, preferred uploader first; empty if it is not in
@@ -46,7 +54,7 @@ final class UploadGroups {
       if (index >= 0) {
         // Nodes with adjacent names often share a host, so an upload group takes every
         // uploadGroupCount-th one.
-        int uploadGroupCount = Math.ceilDiv(pool.size(), MAX_UPLOAD_GROUP_SIZE);
+        int uploadGroupCount = Math.ceilDiv(pool.size(), computeSizeLimit(nodes.size()));
         int firstIndex = index % uploadGroupCount;
         List<Member> uploadGroup = new ArrayList<>();
         for (int member = firstIndex; member < pool.size(); member += uploadGroupCount) {

@@ -14,7 +14,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class UploadGroupsTest {
   @ParameterizedTest
-  @CsvSource({"3, 1, 1", "3, 3, 1", "30, 1, 2", "30, 3, 3", "300, 1, 19", "300, 3, 21"})
+  @CsvSource({
+    "3, 1, 1",
+    "3, 3, 1",
+    "30, 1, 2",
+    "30, 3, 3",
+    "300, 1, 16",
+    "300, 3, 18",
+    "1000, 3, 33"
+  })
   void everyNodeAgreesOnItsUploadGroup(int nodeCount, int zoneCount, int expectedUploadGroupCount) {
     List<Member> nodes =
         IntStream.range(0, nodeCount)
@@ -29,9 +37,7 @@ class UploadGroupsTest {
     Set<List<Member>> uploadGroups = new HashSet<>();
     for (Member node : nodes) {
       List<Member> uploadGroup = UploadGroups.findUploadGroup(node.name(), nodes);
-      assertThat(uploadGroup)
-          .contains(node)
-          .hasSizeLessThanOrEqualTo(UploadGroups.MAX_UPLOAD_GROUP_SIZE);
+      assertThat(uploadGroup).contains(node).hasSizeLessThanOrEqualTo(nodeCount <= 256 ? 16 : 32);
       assertThat(UploadGroups.findUploadGroup(node.name(), nodes.reversed()))
           .isEqualTo(uploadGroup);
       if (nodeCount / zoneCount >= UploadGroups.MIN_ZONE_SIZE) {
