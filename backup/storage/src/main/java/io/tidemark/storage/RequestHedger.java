@@ -74,6 +74,11 @@ public final class RequestHedger {
     return Duration.ofMillis(computePercentileMillis(50));
   }
 
+  /** Returns the gap from the median to the 90th percentile, or 0 without enough samples. */
+  synchronized long getSpreadMillis() {
+    return computePercentileMillis(DELAY_PERCENTILE) - computePercentileMillis(50);
+  }
+
   private synchronized long computePercentileMillis(int percentile) {
     return latenciesMillis.size() < MIN_SAMPLE_COUNT
         ? INITIAL_DELAY_MILLIS

@@ -22,7 +22,9 @@ import io.tidemark.coordinator.statemachine.TaskEvent;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.storage.ConditionalWriteProbe;
+import io.tidemark.storage.RequestDuplicator;
 import io.tidemark.storage.RequestHedger;
+import io.tidemark.storage.WriteResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -76,9 +78,14 @@ final class CheckpointWriter {
    */
   private List<String> objectsBeforeLastWrite = List.of();
 
+  /** False until the probe has answered. Reading it sends no request. */
+  private boolean isConditionEnforced;
+
   private long lastAppliedRevision;
   private final Stopwatch sinceLastWrite;
   private final RequestHedger checkHedger = new RequestHedger();
+  private final RequestHedger writeHedger = new RequestHedger();
+  private final RequestDuplicator writeDuplicator = new RequestDuplicator(writeHedger);
   private final SnapshotCheck snapshotCheck = new SnapshotCheck();
   private Optional<Publication> lastPublication = Optional.empty();
 
@@ -101,23 +108,36 @@ final class CheckpointWriter {
             mayIgnoreConditions.get()
                 ? MirrorPolicy.MAINTAIN
                 : mayRetireMirror.getAsBoolean() ? MirrorPolicy.RETIRE : MirrorPolicy.PRESERVE;
-    var hedger = new RequestHedger();
     this.store =
         Suppliers.memoize(
             () ->
                 new CheckpointStore(
                     storage.get().store(),
                     storage.get().getLayout(),
-                    write -> hedger.sendRequest(write, () -> WRITES.labelValues("hedged").inc()),
+                    this::sendWrite,
                     mirrorPolicy));
   }
 
+  /**
+   * The slower copy of a write arrives late. Storage that ignores its condition would let it create
+   * a deleted object again, so such storage gets a copy only of a slow write.
+   */
+  private WriteResult sendWrite(Supplier<WriteResult> write) {
+    Runnable copyListener = () -> WRITES.labelValues("hedged").inc();
+    return isConditionEnforced
+        ? writeDuplicator.sendRequest(write, WriteResult.Accepted.class::isInstance, copyListener)
+        : writeHedger.sendRequest(write, copyListener);
+  }
+
   private boolean probeStorage() {
-    return checkHedger.sendRequest(
-        () ->
-            ConditionalWriteProbe.mayIgnoreConditions(
-                storage.get().store(), storage.get().getLayout().generateProbeName()),
-        () -> {});
+    boolean mayIgnore =
+        checkHedger.sendRequest(
+            () ->
+                ConditionalWriteProbe.mayIgnoreConditions(
+                    storage.get().store(), storage.get().getLayout().generateProbeName()),
+            () -> {});
+    isConditionEnforced = !mayIgnore;
+    return mayIgnore;
   }
 
   /** Thread-safe. {@code relativeName} omits the incarnation's prefix. */

@@ -33,6 +33,7 @@ import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.LatencyHistograms;
+import io.tidemark.storage.RequestDuplicator;
 import io.tidemark.storage.RequestHedger;
 import java.time.Duration;
 import java.util.List;
@@ -70,7 +71,7 @@ final class EffectExecutor implements AutoCloseable {
   private final Supplier<TaskStorage> storage;
   private final CheckpointWriter writer;
   private final LogScanner logScanner = new LogScanner();
-  private final RequestHedger checkHedger = new RequestHedger();
+  private final RequestDuplicator checkDuplicator = new RequestDuplicator(new RequestHedger());
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
   private volatile @Nullable BaseSnapshotDriver snapshotDriver;
@@ -200,7 +201,9 @@ final class EffectExecutor implements AutoCloseable {
 
   private TaskEvent findObject(String name) {
     try (var _ = CHECK_SECONDS.startTimer()) {
-      boolean isFound = checkHedger.sendRequest(() -> storage.get().containsObject(name), () -> {});
+      boolean isFound =
+          checkDuplicator.sendRequest(
+              () -> storage.get().containsObject(name), _ -> true, () -> {});
       if (isFound) {
         writer.recordFoundObject(name);
       }
