@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -13,6 +14,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.api.Change;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
@@ -21,13 +23,15 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.LeaveUploaderRequest;
+import io.tidemark.api.proto.LeaveUploaderResponse;
 import io.tidemark.api.proto.RelaySegmentRequest;
 import io.tidemark.api.proto.RelaySegmentResponse;
+import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.Keysets;
-import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.keys.KeyRecordStore;
@@ -51,9 +55,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -79,7 +87,9 @@ class SegmentRouterTest {
     final Server server;
     final ManagedChannel channel;
     volatile Runnable beforePut = () -> {};
+    volatile Consumer<String> putListener = _ -> {};
     volatile boolean isCutOff;
+    final Set<String> departedSenders = ConcurrentHashMap.newKeySet();
 
     Node(String name) throws IOException {
       this.name = name;
@@ -107,6 +117,13 @@ class SegmentRouterTest {
       RpcErrors.sendResponse(observer, () -> combiner.answerRelay(request));
     }
 
+    @Override
+    public void leaveUploader(
+        LeaveUploaderRequest request, StreamObserver<LeaveUploaderResponse> observer) {
+      departedSenders.add(request.getNode());
+      RpcErrors.sendResponse(observer, LeaveUploaderResponse::getDefaultInstance);
+    }
+
     private ObjectStore createInterceptedStore() {
       return Reflection.newProxy(
           ObjectStore.class,
@@ -116,6 +133,7 @@ class SegmentRouterTest {
             }
             if (method.getName().equals("putImmutable")) {
               beforePut.run();
+              putListener.accept((String) arguments[0]);
             }
             try {
               return method.invoke(store, arguments);
@@ -265,6 +283,104 @@ class SegmentRouterTest {
         .hasMessageContaining("damaged in transit");
   }
 
+  @Test
+  void nodeWithoutASegmentTellsItsUploader() {
+    waitForOneObjectOf("node-1");
+
+    nodes.get("node-3").router.leaveUploader();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> nodes.get("node-1").departedSenders.contains("node-3"));
+  }
+
+  @Test
+  void uploaderWaitsOnlyForSendersThatHaveNotLeft() {
+    SegmentCombiner combiner = nodes.get("node-1").combiner;
+    var _ = combiner.storeSegment(createRelay("node-2", 1, 1));
+    var _ = combiner.storeSegment(createRelay("node-3", 1, 1));
+    long timeoutCount = AgentCounters.INCOMPLETE_BATCHES.getLongValue();
+
+    var _ = combiner.storeSegment(createRelay("node-2", 1, 2));
+    assertThat(AgentCounters.INCOMPLETE_BATCHES.getLongValue()).isEqualTo(timeoutCount + 1);
+
+    combiner.removeSender("node-3");
+    var _ = combiner.storeSegment(createRelay("node-2", 1, 3));
+    assertThat(AgentCounters.INCOMPLETE_BATCHES.getLongValue()).isEqualTo(timeoutCount + 1);
+  }
+
+  /** An old PUT is not repeated, so a test that the scheduler delays tries again. */
+  @Test
+  void nextObjectHoldsTheSegmentsOfASlowPut() throws Exception {
+    Node node = nodes.get("node-1");
+    while (tick < 20) {
+      var _ = node.combiner.storeSegment(createRelay("node-2", 1, ++tick));
+    }
+    String slowName;
+    String nextName;
+    do {
+      var blockedName = new CompletableFuture<String>();
+      var release = new CountDownLatch(1);
+      node.putListener =
+          name -> {
+            blockedName.complete(name);
+            if (blockedName.join().equals(name)) {
+              Uninterruptibles.awaitUninterruptibly(release);
+            }
+          };
+      RelaySegmentRequest slowRelay = createRelay("node-2", 1, ++tick);
+      var slowResult = new FutureTask<>(() -> node.combiner.storeSegment(slowRelay));
+      Thread.startVirtualThread(slowResult);
+      var _ = blockedName.get();
+      Thread.sleep(tick * 100 % 900);
+      nextName = node.combiner.storeSegment(createRelay("node-2", 1, ++tick));
+      release.countDown();
+      slowName = slowResult.get();
+    } while (!slowName.equals(nextName));
+
+    assertThat(readChanges(layout.getRootDirectory() + slowName))
+        .map(Change::commitTs)
+        .containsExactly(tick - 1, tick);
+  }
+
+  @Test
+  void uploaderChecksItsLocationOnlyAfterASenderStartsANewRun() {
+    Node node = nodes.get("node-1");
+    var _ = node.combiner.storeSegment(createRelay("node-2", 1, 1));
+    // This location lacks the checkpoint that the owner now reports.
+    node.uploader.getOwnerLocation().recordFeedback(UploadFeedback.getDefaultInstance());
+    var _ = node.combiner.storeSegment(createRelay("node-2", 1, 2));
+
+    for (String sender : List.of("node-2", "node-3")) {
+      assertThatThrownBy(() -> node.combiner.storeSegment(createRelay(sender, 2, 3)))
+          .hasMessageContaining("leads to another location");
+    }
+  }
+
+  private RelaySegmentRequest createRelay(String sender, long runId, long relayTick) {
+    ByteString content = sealChange(new Change(Key.ofUtf8(sender), relayTick, ByteString.EMPTY));
+    return RelaySegmentRequest.newBuilder()
+        .setNode(sender)
+        .setRunId(runId)
+        .setTick(relayTick)
+        .setContent(content)
+        .setChecksum(SegmentCombiner.computeChecksum(content))
+        .build();
+  }
+
+  private ByteString sealChange(Change change) {
+    var writer = new BlockFileWriter(spec.incarnation(), Encryption.NONE);
+    writer.addChange(change);
+    return ByteString.copyFrom(writer.sealSegment(SegmentFooter.getDefaultInstance()).content());
+  }
+
+  private List<Change> readChanges(String name) {
+    int sizeBytes = store.getObject(name).orElseThrow().content().length;
+    return LogObjects.openSegments(store, name, sizeBytes, Encryption.NONE).stream()
+        .flatMap(segment -> segment.readChanges().stream())
+        .toList();
+  }
+
   private Keyset restartEncrypted(Path keyDirectory) throws IOException {
     Path keysetFile = keyDirectory.resolve("keyset.json");
     Keysets.createKeyset(keysetFile);
@@ -325,10 +441,7 @@ class SegmentRouterTest {
   /** Returns the name of the object, which must hold the segment as soon as the router returns. */
   private String storeAndCheckSegment(Node node) {
     var change = new Change(Key.ofUtf8(node.name), tick, ByteString.EMPTY);
-    var writer = new BlockFileWriter(spec.incarnation(), Encryption.NONE);
-    writer.addChange(change);
-    var content =
-        ByteString.copyFrom(writer.sealSegment(SegmentFooter.getDefaultInstance()).content());
+    ByteString content = sealChange(change);
     String directName = layout.getSegmentName(Instant.EPOCH, node.name, 1, tick);
     String name =
         layout.getRootDirectory()
@@ -336,10 +449,7 @@ class SegmentRouterTest {
                 new SegmentRouter.Upload(
                     directName, content, 1, tick, tick, Uploader.Mode.LOW_LATENCY));
     assertThat(store.containsObject(name)).as("%s is in storage", name).isTrue();
-    int sizeBytes = store.getObject(name).orElseThrow().content().length;
-    assertThat(LogObjects.openSegments(store, name, sizeBytes, Encryption.NONE))
-        .flatMap(BlockFileReader::readChanges)
-        .contains(change);
+    assertThat(readChanges(name)).contains(change);
     return name;
   }
 
