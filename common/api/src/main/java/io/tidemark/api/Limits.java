@@ -28,6 +28,12 @@ public final class Limits {
   /** Transactions whose locks take this much heap in one group lock their keys one at a time. */
   public static final long LARGE_LOCK_BYTES = 8 << 20;
 
+  /**
+   * The most blind transactions that share the lock of one key. Each can commit 1 above the
+   * previous one, so placement skips this many timestamps after each batch.
+   */
+  public static final int MAX_SHARED_LOCKS = 128;
+
   /** Placement ignores further keys in one route lookup. */
   public static final int MAX_ROUTE_LOOKUP_KEYS = 256;
 

@@ -17,6 +17,7 @@ record ClientContext(
     KvDispatcher dispatcher,
     LockResolver lockResolver,
     ReservationClient reservations,
+    ContendedKeys contendedKeys,
     LockMemoryQueue lockMemory,
     BackgroundTasks background)
     implements AutoCloseable {
@@ -37,6 +38,7 @@ record ClientContext(
         dispatcher,
         new LockResolver(dispatcher, timestamps, routes),
         new ReservationClient(dispatcher),
+        new ContendedKeys(),
         new LockMemoryQueue(dispatcher, routes, background, config),
         background);
   }

@@ -1,13 +1,10 @@
 package io.tidemark.client;
 
-import static java.util.Objects.requireNonNull;
-
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.KvOperation;
-import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.ReleaseKeyRequest;
 import io.tidemark.api.proto.ReserveKeyRequest;
 import io.tidemark.client.routing.RouteCache;
@@ -39,13 +36,12 @@ final class LockMemoryQueue {
   /**
    * Runs {@code prewrite}, for a large transaction under the reservation of the group in which it
    * needs the most memory. After the operation timeout it runs without the reservation.
-   *
-   * @param byteCount the size of the keys and values in {@code mutations}
    */
-  void runPrewrite(
-      Map<Key, Mutation> mutations, long byteCount, long reservationId, Runnable prewrite) {
+  void runPrewrite(WriteSet writes, long reservationId, Runnable prewrite) {
     Optional<GroupId> group =
-        isLarge(mutations.size(), byteCount) ? findLargestGroup(mutations) : Optional.empty();
+        isLarge(writes.getKeys().size(), writes.getByteCount())
+            ? findLargestGroup(writes)
+            : Optional.empty();
     if (group.isEmpty() || !tryReserveGroup(group.get(), reservationId)) {
       prewrite.run();
       return;
@@ -61,18 +57,16 @@ final class LockMemoryQueue {
     return (long) keyCount * Limits.LOCK_OVERHEAD_BYTES + byteCount >= Limits.LARGE_LOCK_BYTES;
   }
 
-  private Optional<GroupId> findLargestGroup(Map<Key, Mutation> mutations) {
+  private Optional<GroupId> findLargestGroup(WriteSet writes) {
     Deadline deadline = Deadlines.createDeadline(config.operationTimeout());
-    return routes.groupKeys(List.copyOf(mutations.keySet()), deadline).entrySet().stream()
-        .filter(entry -> isLarge(entry.getValue().size(), countBytes(entry.getValue(), mutations)))
+    return routes.groupKeys(List.copyOf(writes.getKeys()), deadline).entrySet().stream()
+        .filter(entry -> isLarge(entry.getValue().size(), countBytes(entry.getValue(), writes)))
         .max(Map.Entry.comparingByValue(Comparator.comparingInt(List::size)))
         .map(Map.Entry::getKey);
   }
 
-  private static long countBytes(List<Key> keys, Map<Key, Mutation> mutations) {
-    return keys.stream()
-        .mapToLong(key -> requireNonNull(mutations.get(key)).getSerializedSize())
-        .sum();
+  private static long countBytes(List<Key> keys, WriteSet writes) {
+    return keys.stream().mapToLong(writes::getSerializedSize).sum();
   }
 
   private boolean tryReserveGroup(GroupId group, long reservationId) {

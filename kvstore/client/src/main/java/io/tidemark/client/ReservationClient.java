@@ -54,14 +54,15 @@ final class ReservationClient {
   }
 
   /** Returns whether the reservation of {@code key} was granted. See {@link #pollReservation}. */
-  boolean tryReserveKey(Key key, long reservationId, Deadline deadline) {
+  boolean tryReserveKey(Key key, boolean isShared, long reservationId, Deadline deadline) {
     Semaphore localQueue = localQueues.getUnchecked(key);
     if (!Deadlines.tryAcquire(localQueue, 1, deadline)) {
       return false;
     }
     try {
       return pollReservation(
-          requestDeadline -> requestReservation(key, reservationId, requestDeadline), deadline);
+          requestDeadline -> requestReservation(key, isShared, reservationId, requestDeadline),
+          deadline);
     } finally {
       localQueue.release();
     }
@@ -101,8 +102,9 @@ final class ReservationClient {
     }
   }
 
-  private ReserveKeyResponse requestReservation(Key key, long reservationId, Deadline deadline) {
-    var request = ReserveKeyRequest.newBuilder().setKey(key.toByteString());
+  private ReserveKeyResponse requestReservation(
+      Key key, boolean isShared, long reservationId, Deadline deadline) {
+    var request = ReserveKeyRequest.newBuilder().setKey(key.toByteString()).setIsShared(isShared);
     ReserveKeyResponse response =
         dispatcher
             .executeAtKey(

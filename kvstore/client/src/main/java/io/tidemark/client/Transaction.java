@@ -13,16 +13,15 @@ import io.tidemark.api.proto.Mutation;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An optimistic transaction with snapshot isolation. It reads the state at its start timestamp plus
  * its own writes, which it buffers until it commits. Of two concurrent transactions that write the
- * same key, at most one commits. Not thread-safe.
+ * same key, at most one commits, unless the later one is {@linkplain #markBlind blind}. Not
+ * thread-safe.
  *
  * <p>Legal transitions: active to prepared, and active or prepared to finished.
  */
@@ -38,14 +37,15 @@ public final class Transaction implements AutoCloseable {
   private final boolean isFirstAttempt;
   private Snapshot snapshot;
   private boolean isStartTsFixed;
+  private boolean hasExposedSnapshot;
   private boolean hasRead;
+  private boolean isBlind;
 
   /** Null if the attempt is urgent, or if its caller has no retry loop. */
   private final @Nullable TransactionAdmission admission;
 
   private final Stopwatch age = Stopwatch.createStarted();
-  private final NavigableMap<Key, Mutation> mutations = new TreeMap<>();
-  private long byteCount;
+  private final WriteSet writes = new WriteSet();
   private State state = State.ACTIVE;
 
   /** Set once a transaction that has writes is prepared. */
@@ -63,12 +63,15 @@ public final class Transaction implements AutoCloseable {
   }
 
   public long getStartTs() {
-    return getSnapshot().getTimestamp();
+    isStartTsFixed = true;
+    return snapshot.getTimestamp();
   }
 
   /** Returns the state at the start timestamp, for scans. It excludes this transaction's writes. */
   public Snapshot getSnapshot() {
+    checkState(!isBlind, "a blind transaction cannot read");
     isStartTsFixed = true;
+    hasExposedSnapshot = true;
     return snapshot;
   }
 
@@ -80,12 +83,12 @@ public final class Transaction implements AutoCloseable {
   /** Reads {@code keys} in parallel, and returns a new map of those that exist. */
   public Map<Key, ByteString> getAll(Collection<Key> keys) {
     checkActive();
-    List<Key> storedKeys = keys.stream().filter(key -> !mutations.containsKey(key)).toList();
+    List<Key> storedKeys = keys.stream().filter(key -> writes.findWrite(key) == null).toList();
     storedKeys.forEach(key -> Limits.checkKeySize(key.size()));
     hasRead |= !storedKeys.isEmpty();
     Map<Key, ByteString> values = runCall(storedKeys, () -> getSnapshot().getAll(storedKeys));
     for (Key key : keys) {
-      Mutation mutation = mutations.get(key);
+      Mutation mutation = writes.findWrite(key);
       if (mutation != null && mutation.hasValue()) {
         values.put(key, mutation.getValue());
       }
@@ -109,6 +112,31 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
+   * Makes a concurrent write of {@code key} conflict with this transaction, as if it wrote that key
+   * too. If the transaction commits, no other has changed the key between its start and its commit,
+   * which rules out write skew. The key counts toward the limits of {@link #put}.
+   *
+   * <p>While the cluster still runs a server of release 0.6.0, such a transaction aborts.
+   */
+  public void lockKey(Key key) {
+    checkActive();
+    writes.addLock(key);
+  }
+
+  /**
+   * Declares that the writes depend on no read, inside or outside this transaction. It may then
+   * overwrite a concurrent commit, and runs at the same time as the other blind writers of one
+   * contended key. The write with the highest commit timestamp remains.
+   *
+   * @throws IllegalStateException if the transaction has read; later reads throw that too
+   */
+  public void markBlind() {
+    checkActive();
+    checkState(!hasExposedSnapshot, "a transaction that has read cannot be blind");
+    isBlind = true;
+  }
+
+  /**
    * Locks the written keys, after which no other writer can make {@link #commit} fail. Optional.
    * The client renews the locks until the transaction finishes; they delay neither reads nor
    * backups. If this method throws, the transaction has been rolled back.
@@ -118,9 +146,9 @@ public final class Transaction implements AutoCloseable {
   public void prepare() {
     checkActive();
     state = State.FINISHED; // Unless the prewrite succeeds.
-    if (!mutations.isEmpty()) {
+    if (!writes.getWrittenKeys().isEmpty()) {
       checkContention();
-      protocol = runCall(mutations.keySet(), this::prewriteKeys);
+      protocol = runCall(writes.getKeys(), this::prewriteKeys);
     } else if (hasRead) {
       recordOutcome(/* hasConflicted= */ false);
     }
@@ -170,6 +198,13 @@ public final class Transaction implements AutoCloseable {
     return protocol != null && protocol.hasCommittedPrimary(key);
   }
 
+  /** Returns the contended key whose lock the transaction should share, if it is blind. */
+  Optional<Key> chooseSharedKey() {
+    return isBlind
+        ? context.contendedKeys().chooseSharedKey(writes.getWrittenKeys())
+        : Optional.empty();
+  }
+
   private <T> T runCall(Collection<Key> keys, Supplier<T> call) {
     if (admission == null) {
       return call.get();
@@ -183,11 +218,17 @@ public final class Transaction implements AutoCloseable {
   }
 
   private TwoPhaseCommit prewriteKeys() {
-    var commit = new TwoPhaseCommit(context, getStartTs(), age, mutations, priority);
+    Key primaryKey =
+        chooseSharedKey().orElseGet(() -> TwoPhaseCommit.choosePrimaryKey(writes, priority));
+    var commit =
+        new TwoPhaseCommit(context, getStartTs(), age, writes, primaryKey, isBlind, priority);
     long id = priority.reservationId() == 0 ? getStartTs() : priority.reservationId();
     try {
-      context.lockMemory().runPrewrite(mutations, byteCount, id, commit::prewriteKeys);
+      context.lockMemory().runPrewrite(writes, id, commit::prewriteKeys);
     } catch (TransactionConflictException e) {
+      if (isBlind) {
+        e.findKey().ifPresent(context.contendedKeys()::recordConflict);
+      }
       recordOutcome(/* hasConflicted= */ true);
       throw e;
     }
@@ -214,7 +255,7 @@ public final class Transaction implements AutoCloseable {
     if (isFirstAttempt) {
       context
           .reservations()
-          .findHotKey(mutations.keySet())
+          .findHotKey(writes.getKeys())
           .ifPresent(
               key -> {
                 throw new TransactionConflictException(
@@ -225,17 +266,7 @@ public final class Transaction implements AutoCloseable {
 
   private void addMutation(Key key, Mutation mutation) {
     checkActive();
-    Limits.checkKeySize(key.size());
-    Mutation replaced = mutations.get(key);
-    long newByteCount =
-        byteCount + countBytes(mutation) - (replaced == null ? 0 : countBytes(replaced));
-    Limits.checkTransactionSize(mutations.size() + (replaced == null ? 1 : 0), newByteCount);
-    mutations.put(key, mutation);
-    byteCount = newByteCount;
-  }
-
-  private static int countBytes(Mutation mutation) {
-    return mutation.getKey().size() + mutation.getValue().size();
+    writes.addWrite(key, mutation);
   }
 
   private void checkActive() {

@@ -107,11 +107,14 @@ public final class TransactionAttempts implements AutoCloseable {
 
   /** Returns whether {@code nextKey} was granted. The order rules out a cycle of waits. */
   private boolean tryReserveKeys(Key nextKey) {
+    Optional<Key> sharedKey =
+        Optional.ofNullable(lastAttempt).flatMap(Transaction::chooseSharedKey);
     lastAttempt = null;
     var keys = new TreeSet<>(repeatedConflictKeys);
     keys.add(nextKey);
     for (Key key : keys) {
-      if (context.reservations().tryReserveKey(key, reservationId, deadline)) {
+      boolean isShared = sharedKey.equals(Optional.of(key));
+      if (context.reservations().tryReserveKey(key, isShared, reservationId, deadline)) {
         heldKeys.add(key);
       }
     }

@@ -1,7 +1,5 @@
 package io.tidemark.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -30,14 +28,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
 
 /**
  * The commit protocol of one transaction: {@link #prewriteKeys}, then {@link #commitKeys} or {@link
  * #rollBackKeys}. The commit record of the primary key decides the outcome. Every lock stores that
  * key, so it is the first of the shortest keys. A reserved key is the primary of a small
- * transaction, because the primary is unlocked first.
+ * transaction, because the primary is unlocked first. A blind transaction prefers a contended key,
+ * whose lock it then shares.
  *
  * <p>The primary chooses the commit timestamp, at or above the requested one, so a commit takes one
  * request however often it is pushed. The other keys use the timestamp that the primary returns.
@@ -48,8 +46,9 @@ final class TwoPhaseCommit {
 
   private final ClientContext context;
   private final long startTs;
-  private final NavigableMap<Key, Mutation> mutations;
+  private final WriteSet writes;
   private final Key primaryKey;
+  private final boolean isBlind;
   private final LockLease lease;
   private final AttemptPriority priority;
 
@@ -77,23 +76,30 @@ final class TwoPhaseCommit {
       ClientContext context,
       long startTs,
       Stopwatch age,
-      NavigableMap<Key, Mutation> mutations,
+      WriteSet writes,
+      Key primaryKey,
+      boolean isBlind,
       AttemptPriority priority) {
     this.context = context;
     this.startTs = startTs;
-    this.mutations = mutations;
+    this.writes = writes;
+    this.isBlind = isBlind;
     this.priority = priority;
-    Key reservedKey = priority.reservedKey();
-    this.primaryKey =
-        reservedKey != null
-                && mutations.containsKey(reservedKey)
-                && mutations.size() <= MAX_KEYS_IN_COMMIT
-            ? reservedKey
-            : Collections.min(mutations.keySet(), Comparator.comparingInt(Key::size));
+    this.primaryKey = primaryKey;
     this.lease = new LockLease(context, startTs, age, primaryKey);
-    if (mutations.size() <= MAX_KEYS_IN_COMMIT) {
+    if (writes.getKeys().size() <= MAX_KEYS_IN_COMMIT) {
       colocatedKeys.addAll(getSecondaryKeys());
     }
+  }
+
+  /** Returns the primary of a transaction that shares no contended key. */
+  static Key choosePrimaryKey(WriteSet writes, AttemptPriority priority) {
+    Key reservedKey = priority.reservedKey();
+    return reservedKey != null
+            && writes.findWrite(reservedKey) != null
+            && writes.getKeys().size() <= MAX_KEYS_IN_COMMIT
+        ? reservedKey
+        : Collections.min(writes.getWrittenKeys(), Comparator.comparingInt(Key::size));
   }
 
   /** Locks every key, or rolls back and throws. */
@@ -117,7 +123,7 @@ final class TwoPhaseCommit {
     var request =
         KeyedRequest.createBatched(
             batch -> buildPrewrite(batch, primaryGroup, prewritePriority),
-            key -> getMutation(key).getSerializedSize());
+            writes::getSerializedSize);
     LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs, prewritePriority);
     List<LogPosition> positions = new ArrayList<>();
     for (KvDispatcher.Reply reply :
@@ -125,6 +131,10 @@ final class TwoPhaseCommit {
       TransactionStatus status = reply.result().getStatus();
       if (status.getState() != TransactionStatus.State.PENDING) {
         throw createExpiryException();
+      }
+      if (!status.getSupportsLockOnlyKeys() && reply.keys().stream().anyMatch(writes::isLockOnly)) {
+        throw new TidemarkException(
+            "the cluster cannot lock a key without writing it until all of its servers run release 0.7.0 or later");
       }
       minCommitTs = Math.max(minCommitTs, status.getMinCommitTs());
       if (reply.result().hasPosition() && !reply.keys().contains(primaryKey)) {
@@ -189,7 +199,7 @@ final class TwoPhaseCommit {
         StatusChecksums.addChecksum(
             startTs,
             TransactionStatus.newBuilder().setState(TransactionStatus.State.ROLLED_BACK).build());
-    context.background().startTask(() -> resolveKeys(mutations.keySet(), status));
+    context.background().startTask(() -> resolveKeys(writes.getKeys(), status));
   }
 
   boolean hasCommittedPrimary(Key key) {
@@ -229,17 +239,23 @@ final class TwoPhaseCommit {
 
   private KvOperation.Builder buildPrewrite(
       List<Key> keys, GroupId primaryGroup, AttemptPriority prewritePriority) {
-    return prewritePriority
-        .createOperation()
-        .setNamesPosition(true)
-        .setPrewrite(
-            PrewriteRequest.newBuilder()
-                .setStartTs(startTs)
-                .setPrimaryKey(primaryKey.toByteString())
-                .setPrimaryGroup(primaryGroup.value())
-                .setExpiryTs(lease.computeExpiryTs())
-                .setAllowsLaterCommit(true)
-                .addAllMutations(Lists.transform(keys, this::getMutation)));
+    var request =
+        PrewriteRequest.newBuilder()
+            .setStartTs(startTs)
+            .setPrimaryKey(primaryKey.toByteString())
+            .setPrimaryGroup(primaryGroup.value())
+            .setExpiryTs(lease.computeExpiryTs())
+            .setAllowsLaterCommit(true)
+            .setIsBlind(isBlind);
+    for (Key key : keys) {
+      Mutation mutation = writes.findWrite(key);
+      if (mutation == null) {
+        request.addLockOnlyKeys(key.toByteString());
+      } else {
+        request.addMutations(mutation);
+      }
+    }
+    return prewritePriority.createOperation().setNamesPosition(true).setPrewrite(request);
   }
 
   /** Returns a status that is COMMITTED or ROLLED_BACK. */
@@ -274,7 +290,7 @@ final class TwoPhaseCommit {
   }
 
   private boolean includesAllKeys() {
-    return colocatedKeys.size() == mutations.size() - 1;
+    return colocatedKeys.size() == writes.getKeys().size() - 1;
   }
 
   private void commitSecondaries(TransactionStatus status) {
@@ -318,11 +334,7 @@ final class TwoPhaseCommit {
   }
 
   private Set<Key> getSecondaryKeys() {
-    return Sets.difference(mutations.keySet(), Set.of(primaryKey));
-  }
-
-  private Mutation getMutation(Key key) {
-    return requireNonNull(mutations.get(key));
+    return Sets.difference(writes.getKeys(), Set.of(primaryKey));
   }
 
   private TransactionConflictException createExpiryException() {

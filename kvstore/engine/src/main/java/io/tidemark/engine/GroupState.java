@@ -90,7 +90,8 @@ final class GroupState {
 
     var access = new AccessChecker(regions, fences, timestamps);
     prewriter = new Prewriter(access, timestamps, versions, locks, outcomes);
-    resolver = new TransactionResolver(access, timestamps, locks, outcomes, this::commitWrite);
+    resolver =
+        new TransactionResolver(access, timestamps, versions, locks, outcomes, this::commitWrite);
     reader = new VersionReader(storage, regions, access, versions, locks, watermarks);
 
     data = new RegionData(storage, versions, locks, outcomes);

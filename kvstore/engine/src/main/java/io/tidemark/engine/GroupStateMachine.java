@@ -177,7 +177,12 @@ public final class GroupStateMachine implements AutoCloseable {
   }
 
   public boolean isKeyLocked(Key key) {
-    return readState(state -> state.locks.findLock(key) != null);
+    return hasConflictingLock(key, /* isShared= */ false);
+  }
+
+  /** Returns whether a lock keeps a transaction from taking a shared or an exclusive one. */
+  public boolean hasConflictingLock(Key key, boolean isShared) {
+    return readState(state -> !state.locks.findConflictingLocks(key, isShared).isEmpty());
   }
 
   public Watermark readWatermark() {

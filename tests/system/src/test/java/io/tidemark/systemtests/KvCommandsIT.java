@@ -124,6 +124,70 @@ class KvCommandsIT {
   }
 
   @Test
+  void writesOnlyIfEveryExpectedValueHolds() {
+    String input =
+        """
+        {"expect": [{"key": "if/a", "value": null}], "puts": [{"key": "if/a", "value": ""}]}
+        {"expect": [{"key": "if/a", "value": null}], "puts": [{"key": "if/b", "value": "1"}]}
+        {"expect": [{"key": "if/a", "value": ""}], "puts": [{"key": "if/c", "value": "1"}]}
+        {"expect": [{"key": "if/c", "value": "1"}, {"key": "if/b", "value": ""}], "deletes": ["if/a"]}
+        {"expect": [{"key": "if/c", "value": "1"}]}
+        """;
+
+    CliResult result = cli.runWithInput(input, "kv", "apply");
+
+    result.assertFailure(ExitCode.FAILURE, "the condition of 2 failed");
+    assertThat(result.stdout().lines())
+        .map(line -> Json.MAPPER.readTree(line).get("outcome").stringValue())
+        .containsExactly(
+            "committed", "condition_failed", "committed", "condition_failed", "committed");
+    assertThat(cli.run("kv", "scan", "--prefix=if/").readJsonLines())
+        .map(pair -> pair.get("key").stringValue())
+        .containsExactly("if/a", "if/c");
+  }
+
+  /** The prepared transaction commits after the line has read its key as absent. */
+  @Test
+  void expectedValueHoldsAtTheCommitAndNotOnlyAtTheRead() throws Exception {
+    try (var client = TidemarkClient.connect(fixture.getCluster().loadConfig());
+        Transaction other = client.beginTransaction()) {
+      other.put(Key.ofUtf8("skew/a"), ByteString.EMPTY);
+      other.prepare();
+      String line =
+          """
+          {"expect": [{"key": "skew/a", "value": null}], "puts": [{"key": "skew/b", "value": ""}]}
+          """;
+
+      CliResult blocked = cli.runWithInput(line, "kv", "apply", "--timeout=3s");
+      other.commit().checkCommitted();
+
+      assertThat(blocked.stdout()).contains("\"aborted\"");
+      assertThat(cli.runWithInput(line, "kv", "apply").stdout()).contains("condition_failed");
+      assertThat(client.openSnapshot().get(Key.ofUtf8("skew/b"))).isEmpty();
+    }
+  }
+
+  @Test
+  void blindWriteCommitsWhileAnotherHoldsTheKey() {
+    try (var client = TidemarkClient.connect(fixture.getCluster().loadConfig());
+        Transaction first = client.beginTransaction()) {
+      first.markBlind();
+      first.put(Key.ofUtf8("blind"), ByteString.copyFromUtf8("last"));
+      first.prepare();
+      // The first attempt chooses the shorter key as its primary, and conflicts.
+      String line =
+          """
+          {"puts": [{"key": "b", "value": ""}, {"key": "blind", "value": "first"}]}
+          """;
+
+      cli.runWithInput(line, "kv", "apply").assertSuccess();
+      first.commit().checkCommitted();
+
+      assertThat(cli.run("kv", "get", "blind").stdout()).startsWith("last");
+    }
+  }
+
+  @Test
   void stopsAtMalformedLine() {
     String line = "{\"puts\": [{\"key\": \"stop/%d\", \"value\": \"\"}]%s}\n";
     String input =

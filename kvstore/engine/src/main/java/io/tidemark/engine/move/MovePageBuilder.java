@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of one {@link MovePage}, from its start position up to a size limit. */
 final class MovePageBuilder {
@@ -26,6 +27,7 @@ final class MovePageBuilder {
       new EnumMap<>(MoveStage.class);
   private long byteCount;
   private boolean hasFile;
+  private @Nullable Position lastPosition;
 
   /** Takes over {@code page}, which has its header and start position but no end position. */
   MovePageBuilder(MovePage.Builder page, PageLimits limits) {
@@ -48,17 +50,22 @@ final class MovePageBuilder {
         stage == start.stage() ? new KeyRange(start.key(), Key.MAXIMUM) : KeyRange.ALL);
   }
 
-  /** Adds the row if it belongs to this page. Rows must be offered in the order of positions. */
+  /**
+   * Adds the row if it belongs to this page. Rows must be offered in the order of positions. The
+   * shared locks of a key have the same position, and one page takes them all.
+   */
   void offerRow(MoveStage stage, Key key, Supplier<byte[]> valueSupplier) {
     var position = new Position(stage, key);
     if (isFull() || position.isBefore(start)) {
       return;
     }
     boolean fitsFile = stage == start.stage() && start.isInVersions();
-    if (byteCount >= (fitsFile ? limits.fileBytes() : limits.rowBytes())) {
+    if (byteCount >= (fitsFile ? limits.fileBytes() : limits.rowBytes())
+        && !position.equals(lastPosition)) {
       page.setEnd(position.toMessage());
       return;
     }
+    lastPosition = position;
     hasFile = byteCount >= limits.rowBytes();
     byte[] value = valueSupplier.get();
     rowsByStage.computeIfAbsent(stage, _ -> new ArrayList<>()).add(Map.entry(key, value));

@@ -50,7 +50,7 @@ public final class RegionData {
     KeyRange range = KeyRange.fromMessage(move.getRegion().getRange());
     KeyRange rowKeys = ExpiringRows.encodeRange(range);
     List<PinnedCommit> pins = outcomes.exportPins(range);
-    List<Lock> regionLocks = List.copyOf(locks.findLocks(range));
+    List<Lock> regionLocks = locks.findLocks(range).toList();
     return snapshot -> {
       exportTable(snapshot, Table.LATEST, range, MoveStage.LATEST_VERSIONS, page);
       exportTable(snapshot, Table.HISTORY, rowKeys, MoveStage.OLD_VERSIONS, page);

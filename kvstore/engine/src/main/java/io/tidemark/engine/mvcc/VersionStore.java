@@ -26,6 +26,11 @@ public final class VersionStore {
       return bytes == null ? null : decodeLatest(bytes);
     }
 
+    /** Returns 0 if the key has no version. */
+    public long getCommitTs() {
+      return bytes == null ? 0 : decodeLatest(bytes).commitTs();
+    }
+
     public int getByteCount() {
       return bytes == null ? 0 : bytes.length;
     }

@@ -70,9 +70,14 @@ public final class VersionReader {
     long readTs = request.getReadTs();
     access.checkReadable(key, readTs);
     access.checkRollbacksApplied(key, readTs);
-    Lock lock = locks.findLock(key);
-    if (lock != null && lock.blocksTimestamp(readTs)) {
-      throw OperationFailedException.ofLocks(List.of(lock.toInfo()));
+    List<LockInfo> blockingLocks = new ArrayList<>();
+    for (Lock lock : locks.findLocks(key)) {
+      if (lock.hasWrite() && lock.blocksTimestamp(readTs)) {
+        blockingLocks.add(lock.toInfo());
+      }
+    }
+    if (!blockingLocks.isEmpty()) {
+      throw OperationFailedException.ofLocks(blockingLocks);
     }
     Version latest = versions.findLatest(key);
     Version version =

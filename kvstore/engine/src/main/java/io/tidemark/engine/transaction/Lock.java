@@ -8,6 +8,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.engine.mvcc.VersionStore;
+import io.tidemark.engine.proto.LockMode;
 import io.tidemark.engine.proto.LockState;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param minCommitTs the write cannot commit below it; it never decreases
  * @param allowsLaterCommit whether the client accepts a commit above the timestamp that it requests
  * @param value null for a delete
- * @param cachedRow what the prewrite found under the key, if this replica has kept it. The lock
- *     excludes other writes, so the commit needs no second lookup.
+ * @param cachedRow what the prewrite found under the key, if this replica has kept it. It is kept
+ *     only while no other transaction has locked the key, so the commit needs no second lookup.
  */
 public record Lock(
     Key key,
@@ -29,6 +30,7 @@ public record Lock(
     long minCommitTs,
     long expiryTs,
     boolean allowsLaterCommit,
+    LockMode mode,
     @Nullable ByteString value,
     VersionStore.@Nullable LatestRow cachedRow) {
   /** {@link #estimateHeapBytes} counts no primary key, so loaded locks must share theirs. */
@@ -44,12 +46,17 @@ public record Lock(
         info.getMinCommitTs(),
         info.getExpiryTs(),
         message.getAllowsLaterCommit(),
+        message.getMode(),
         message.hasValue() ? message.getValue() : null,
         /* cachedRow= */ null);
   }
 
   public LockState toMessage() {
-    var message = LockState.newBuilder().setInfo(toInfo()).setAllowsLaterCommit(allowsLaterCommit);
+    var message =
+        LockState.newBuilder()
+            .setInfo(toInfo())
+            .setAllowsLaterCommit(allowsLaterCommit)
+            .setMode(mode);
     if (value != null) {
       message.setValue(value);
     }
@@ -72,6 +79,15 @@ public record Lock(
     return allowsLaterCommit && !isPrimary();
   }
 
+  /** Returns whether the commit of this lock creates a version. */
+  public boolean hasWrite() {
+    return mode != LockMode.LOCK_ONLY;
+  }
+
+  boolean isShared() {
+    return mode == LockMode.SHARED;
+  }
+
   boolean isPrimary() {
     return key.equals(primaryKey);
   }
@@ -90,6 +106,7 @@ public record Lock(
         Math.max(minCommitTs, timestamp),
         expiryTs,
         allowsLaterCommit,
+        mode,
         value,
         cachedRow);
   }
@@ -103,8 +120,23 @@ public record Lock(
         minCommitTs,
         Math.max(expiryTs, timestamp),
         allowsLaterCommit,
+        mode,
         value,
         cachedRow);
+  }
+
+  Lock withCachedRow(VersionStore.@Nullable LatestRow row) {
+    return new Lock(
+        key,
+        primaryKey,
+        primaryGroup,
+        startTs,
+        minCommitTs,
+        expiryTs,
+        allowsLaterCommit,
+        mode,
+        value,
+        row);
   }
 
   public int getLogicalBytes() {

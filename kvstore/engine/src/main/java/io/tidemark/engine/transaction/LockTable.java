@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.engine.proto.GroupSnapshot;
 import io.tidemark.engine.region.Region;
@@ -31,29 +35,59 @@ public final class LockTable {
   /** Below this size no prewrite is refused, so the transactions need no ranking. */
   private static final long MIN_RANKED_BYTES = 8 << 20;
 
+  /** A move copies all locks of a key in one page, so no further lock joins at this size. */
+  private static final int MAX_SHARED_BYTES = 1 << 20;
+
   private final RegionTable regions;
-  private final NavigableMap<Key, Lock> locksByKey = new TreeMap<>();
+
+  /** Each list is immutable and in the order of the prewrites. It has one lock, or shared ones. */
+  private final NavigableMap<Key, List<Lock>> locksByKey = new TreeMap<>();
+
   private final Map<Long, TransactionLocks> transactionsByStartTs = new HashMap<>();
 
   /** The primary locks that commit at the requested timestamp or not at all. */
   private final NavigableMap<Long, Lock> exactPrimariesByStartTs = new TreeMap<>();
 
   private long heapBytes;
+  private int lockCount;
 
   public LockTable(RegionTable regions, GroupSnapshot snapshot) {
     this.regions = regions;
     snapshot.getLocksList().forEach(message -> putLock(Lock.fromMessage(message)));
   }
 
-  public @Nullable Lock findLock(Key key) {
-    Lock lock = locksByKey.get(key);
-    return lock == null ? null : applyPush(lock);
+  /** Returns the locks on {@code key}, in the order in which they were taken. */
+  public List<Lock> findLocks(Key key) {
+    List<Lock> locks = locksByKey.get(key);
+    return locks == null ? List.of() : Lists.transform(locks, this::applyPush);
+  }
+
+  /** Returns a live view of the locks in {@code range}, in key order. */
+  public FluentIterable<Lock> findLocks(KeyRange range) {
+    return FluentIterable.concat(locksByKey.subMap(range.startKey(), range.endKey()).values())
+        .transform(this::applyPush);
+  }
+
+  /** Returns the locks that keep another transaction from locking {@code key}. */
+  public List<Lock> findConflictingLocks(Key key, boolean isShared) {
+    List<Lock> locks = findLocks(key);
+    if (!isShared || locks.isEmpty() || !locks.getFirst().isShared()) {
+      return locks;
+    }
+    return locks.size() < Limits.MAX_SHARED_LOCKS
+            && locks.stream().mapToInt(Lock::getLogicalBytes).sum() < MAX_SHARED_BYTES
+        ? List.of()
+        : List.of(locks.getFirst());
   }
 
   /** Returns the lock on {@code key} if it belongs to the transaction. */
   @Nullable Lock findLock(Key key, long startTs) {
-    Lock lock = findLock(key);
-    return lock != null && lock.startTs() == startTs ? lock : null;
+    TransactionLocks transaction = transactionsByStartTs.get(startTs);
+    if (transaction == null) {
+      return null;
+    }
+    Lock lock = transaction.getLocksByKey().get(key);
+    return lock == null ? null : transaction.applyPush(lock);
   }
 
   /** Returns the primary key that the transaction's locks name, unless it is {@code key}. */
@@ -67,11 +101,6 @@ public final class LockTable {
     return transaction == null || transaction.hasLockWithPrimaryKey(key)
         ? null
         : transaction.getFirstLock().primaryKey();
-  }
-
-  /** Returns a live view of the locks in {@code range}, in key order. */
-  public Collection<Lock> findLocks(KeyRange range) {
-    return applyPushes(locksByKey.subMap(range.startKey(), range.endKey()).values());
   }
 
   /** Returns a transaction's locks on held keys, in key order so that all replicas agree. */
@@ -194,25 +223,45 @@ public final class LockTable {
         transactionsByStartTs.computeIfAbsent(lock.startTs(), _ -> new TransactionLocks());
     // An earlier push must not apply to this lock: a replica that loads a snapshot would differ.
     transaction.takePushedLocks(lock).forEach(this::putLock);
-    Lock previous = locksByKey.put(lock.key(), lock);
+    Lock previous = transaction.getLocksByKey().get(lock.key());
+    locksByKey.merge(lock.key(), List.of(lock), (existing, _) -> mergeLock(existing, lock));
     heapBytes += lock.estimateHeapBytes();
     transaction.putLock(lock);
     if (lock.isPrimary() && !lock.allowsLaterCommit()) {
       exactPrimariesByStartTs.put(lock.startTs(), lock);
     }
-    if (previous != null) {
-      checkState(
-          previous.startTs() == lock.startTs(),
-          "key '%s' is locked by start_ts=%s and by start_ts=%s",
-          lock.key(),
-          previous.startTs(),
-          lock.startTs());
+    if (previous == null) {
+      lockCount++;
+    } else {
       heapBytes -= previous.estimateHeapBytes();
     }
   }
 
+  private static List<Lock> mergeLock(List<Lock> existing, Lock lock) {
+    List<Lock> merged = new ArrayList<>(existing);
+    int index = Iterables.indexOf(existing, other -> other.startTs() == lock.startTs());
+    if (index >= 0) {
+      merged.set(index, lock);
+    } else {
+      checkState(
+          lock.isShared() && existing.getFirst().isShared(),
+          "key '%s' is locked by start_ts=%s and by start_ts=%s",
+          lock.key(),
+          existing.getFirst().startTs(),
+          lock.startTs());
+      merged.add(lock);
+    }
+    return merged;
+  }
+
   void removeLock(Lock lock) {
-    locksByKey.remove(lock.key());
+    locksByKey.computeIfPresent(
+        lock.key(),
+        (_, existing) ->
+            existing.size() == 1
+                ? null
+                : existing.stream().filter(other -> other.startTs() != lock.startTs()).toList());
+    lockCount--;
     TransactionLocks transaction = getTransaction(lock.startTs());
     transaction.removeLock(lock);
     if (transaction.getLocksByKey().isEmpty()) {
@@ -225,7 +274,7 @@ public final class LockTable {
   }
 
   public void eraseRange(KeyRange range) {
-    List.copyOf(findLocks(range)).forEach(this::removeLock);
+    findLocks(range).toList().forEach(this::removeLock);
   }
 
   public int countLocks(long startTs) {
@@ -233,7 +282,7 @@ public final class LockTable {
   }
 
   public int getLockCount() {
-    return locksByKey.size();
+    return lockCount;
   }
 
   public long getHeapBytes() {
@@ -267,6 +316,7 @@ public final class LockTable {
   }
 
   public void saveState(GroupSnapshot.Builder snapshot) {
-    locksByKey.values().forEach(lock -> snapshot.addLocks(applyPush(lock).toMessage()));
+    Iterables.concat(locksByKey.values())
+        .forEach(lock -> snapshot.addLocks(applyPush(lock).toMessage()));
   }
 }

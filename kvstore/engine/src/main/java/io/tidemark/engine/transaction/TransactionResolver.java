@@ -1,5 +1,7 @@
 package io.tidemark.engine.transaction;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
@@ -14,6 +16,7 @@ import io.tidemark.api.proto.RollbackRequest;
 import io.tidemark.api.proto.TransactionHeartbeatRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.engine.mvcc.GroupTimestamps;
+import io.tidemark.engine.mvcc.VersionStore;
 import io.tidemark.engine.region.AccessChecker;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -36,6 +39,7 @@ public final class TransactionResolver {
 
   private final AccessChecker access;
   private final GroupTimestamps timestamps;
+  private final VersionStore versions;
   private final LockTable locks;
   private final OutcomeStore outcomes;
   private final CommitSink commitSink;
@@ -43,11 +47,13 @@ public final class TransactionResolver {
   public TransactionResolver(
       AccessChecker access,
       GroupTimestamps timestamps,
+      VersionStore versions,
       LockTable locks,
       OutcomeStore outcomes,
       CommitSink commitSink) {
     this.access = access;
     this.timestamps = timestamps;
+    this.versions = versions;
     this.locks = locks;
     this.outcomes = outcomes;
     this.commitSink = commitSink;
@@ -71,6 +77,13 @@ public final class TransactionResolver {
       // The primary takes over the bound, so it also rejects every duplicate of this request.
       locks.putLock(primary.raiseMinCommitTs(minCommitTs));
       return TransactionStatuses.createPending(minCommitTs);
+    }
+    if (primary.isShared()) {
+      // Each transaction that shares the lock is decided here, so the key's versions stay in order.
+      VersionStore.LatestRow row =
+          requireNonNullElseGet(primary.cachedRow(), () -> versions.readLatestRow(primaryKey));
+      commitTs = Math.max(commitTs, row.getCommitTs() + 1);
+      namedLocks.put(primaryKey, primary.withCachedRow(row));
     }
     commitLocks(namedLocks.values(), commitTs);
     if (!request.getIncludesAllKeys()) {
@@ -214,14 +227,19 @@ public final class TransactionResolver {
   private void commitLocks(Collection<Lock> targets, long commitTs) {
     for (Lock lock : targets) {
       locks.removeLock(lock);
-      commitSink.commitWrite(lock, commitTs);
+      if (lock.hasWrite()) {
+        commitSink.commitWrite(lock, commitTs);
+      }
     }
   }
 
+  /** Omits locks without a write, which a delayed prewrite can take again after the commit. */
   private static long findLargestMinCommitTs(Collection<Lock> targets) {
     long largest = 0;
     for (Lock lock : targets) {
-      largest = Math.max(largest, lock.minCommitTs());
+      if (lock.hasWrite()) {
+        largest = Math.max(largest, lock.minCommitTs());
+      }
     }
     return largest;
   }

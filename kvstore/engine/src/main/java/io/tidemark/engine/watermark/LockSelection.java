@@ -55,7 +55,7 @@ public record LockSelection(
       }
       List<Lock> locks =
           table.listTransactionLocks(transaction.startTs()).stream()
-              .filter(lock -> lock.blocksTimestamp(targetTs))
+              .filter(lock -> lock.hasWrite() && lock.blocksTimestamp(targetTs))
               .toList();
       long byteCount =
           locks.stream().mapToLong(lock -> LOCK_HEADER_BYTES + lock.getLogicalBytes()).sum();

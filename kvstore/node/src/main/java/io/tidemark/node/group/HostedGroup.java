@@ -82,6 +82,10 @@ public final class HostedGroup {
   }
 
   /** Returns the applied state, for reading. It can be stale, even on a leader. */
+  public ProtocolVersion getActiveVersion() {
+    return activeVersion.get();
+  }
+
   public GroupStateMachine getStore() {
     return store;
   }

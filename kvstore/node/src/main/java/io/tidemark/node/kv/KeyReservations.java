@@ -1,15 +1,19 @@
 package io.tidemark.node.kv;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.Mutation;
+import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.api.proto.ReleaseKeyRequest;
 import io.tidemark.api.proto.ReserveKeyRequest;
 import io.tidemark.api.proto.ReserveKeyResponse;
@@ -50,10 +54,10 @@ final class KeyReservations implements AutoCloseable {
       return key == null ? MEMORY_GRANT_TIMEOUT : KEY_GRANT_TIMEOUT;
     }
 
-    boolean isLocked() {
+    boolean isLocked(boolean isShared) {
       return key == null
           ? group.getLockUsage().heapBytes() >= Limits.LARGE_LOCK_BYTES
-          : group.getStore().isKeyLocked(Key.of(key));
+          : group.getStore().hasConflictingLock(Key.of(key), isShared);
     }
   }
 
@@ -73,12 +77,13 @@ final class KeyReservations implements AutoCloseable {
         };
     ReserveKeyRequest request = operation.getReserveKey();
     var key = new GroupKey(group, request.hasKey() ? request.getKey() : null);
+    boolean isShared = request.getIsShared() && supportsSharedLocks(group);
     queues.compute(
         key,
         (_, existing) -> {
           var queue =
               existing == null ? new ReservationQueue(key.getGrantTimeout(), startNanos) : existing;
-          queue.addWaiter(operation.getReservationId(), callback, startNanos);
+          queue.addWaiter(operation.getReservationId(), isShared, callback, startNanos);
           return queue;
         });
     scheduleAdvance(key);
@@ -120,16 +125,21 @@ final class KeyReservations implements AutoCloseable {
     if (id == 0 || queues.isEmpty()) {
       return Optional.empty();
     }
-    for (Mutation mutation : operation.getPrewrite().getMutationsList()) {
+    PrewriteRequest prewrite = operation.getPrewrite();
+    boolean isBlind = prewrite.getIsBlind() && supportsSharedLocks(group);
+    for (ByteString key :
+        Iterables.concat(
+            Lists.transform(prewrite.getMutationsList(), Mutation::getKey),
+            prewrite.getLockOnlyKeysList())) {
       if (testQueue(
-          new GroupKey(group, mutation.getKey()), queue -> queue.hasOlderTransaction(id))) {
+          new GroupKey(group, key),
+          queue ->
+              queue.hasOlderTransaction(id, isBlind && key.equals(prewrite.getPrimaryKey())))) {
         return Optional.of(
             KvError.newBuilder()
                 .setCode(KvError.Code.WRITE_CONFLICT)
-                .setKey(mutation.getKey())
-                .setMessage(
-                    "key '%s' is reserved for an older transaction"
-                        .formatted(Key.of(mutation.getKey())))
+                .setKey(key)
+                .setMessage("key '%s' is reserved for an older transaction".formatted(Key.of(key)))
                 .build());
       }
     }
@@ -194,6 +204,10 @@ final class KeyReservations implements AutoCloseable {
         .toList();
   }
 
+  private static boolean supportsSharedLocks(HostedGroup group) {
+    return group.getActiveVersion().isAtLeast(ProtocolVersion.V4);
+  }
+
   private void runTimer() throws InterruptedException {
     if (!queues.isEmpty()) {
       timer.requestRun();
@@ -211,8 +225,12 @@ final class KeyReservations implements AutoCloseable {
     try {
       key.group().checkLeader();
       // A waiter that arrives meanwhile schedules its own advance.
-      boolean isLocked = !testQueue(key, ReservationQueue::hasWaiters) || key.isLocked();
-      updateQueue(key, queue -> queue.advanceQueue(isLocked, System.nanoTime()));
+      boolean isShared = testQueue(key, ReservationQueue::isNextShared);
+      boolean isLocked = !testQueue(key, ReservationQueue::hasWaiters) || key.isLocked(isShared);
+      updateQueue(
+          key,
+          queue ->
+              queue.advanceQueue(isLocked || queue.isNextShared() != isShared, System.nanoTime()));
     } catch (TidemarkException _) {
       // The waiters ask again, and are redirected.
       updateQueue(key, ReservationQueue::clearQueue);

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /**
  * The holder of one key's reservation, and the transactions that wait for it in the order of their
  * IDs. An ID is the start timestamp of a transaction's first attempt, so the oldest goes first.
+ * Consecutive waiters that share the key's lock are granted together.
  *
  * <p>Times are {@link System#nanoTime} values. Not thread-safe.
  */
@@ -18,7 +19,10 @@ final class ReservationQueue {
   /** A waiter must ask again after this time, which shows both sides that the other is alive. */
   static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
-  /** A key is hot once this many transactions have asked for it without an idle period between. */
+  /**
+   * A key is hot once this many transactions have asked for it exclusively, without an idle period
+   * between.
+   */
   static final int HOT_TRANSACTION_COUNT = 5;
 
   static final Duration IDLE_PERIOD = Duration.ofMillis(500);
@@ -32,7 +36,7 @@ final class ReservationQueue {
 
   record Answer(boolean isGranted, boolean isHot) {}
 
-  private record Waiter(long arrivalNanos, Consumer<Answer> callback) {}
+  private record Waiter(long arrivalNanos, boolean isShared, Consumer<Answer> callback) {}
 
   private record BlockedRead(long arrivalNanos, Runnable callback) {}
 
@@ -40,6 +44,7 @@ final class ReservationQueue {
   private final Queue<BlockedRead> blockedReads = new ArrayDeque<>();
   private final long grantTimeoutNanos;
   private long holderId = NO_HOLDER;
+  private boolean isHolderShared;
   private long lastChangeNanos;
   private long largestId;
   private long transactionCount;
@@ -53,16 +58,16 @@ final class ReservationQueue {
   /**
    * Queues {@code id}. {@code callback} is called exactly once, by a later method of this class.
    */
-  void addWaiter(long id, Consumer<Answer> callback, long nowNanos) {
+  void addWaiter(long id, boolean isShared, Consumer<Answer> callback, long nowNanos) {
     if (isEmpty()) {
       lastChangeNanos = nowNanos;
     }
-    if (id > largestId) {
+    if (id > largestId && !isShared) {
       largestId = id;
       transactionCount++;
     }
     releaseKey(id, nowNanos);
-    waiters.put(id, new Waiter(nowNanos, callback));
+    waiters.put(id, new Waiter(nowNanos, isShared, callback));
   }
 
   /** Calls {@code callback} once: when the key is next unlocked, or after {@link #READ_TIMEOUT}. */
@@ -95,14 +100,27 @@ final class ReservationQueue {
     }
   }
 
-  /** Grants the reservation to the next waiter although {@code id} still has its lock. */
+  /**
+   * Grants the reservation to the next waiter although {@code id} still has its lock. If either is
+   * shared, the waiter is granted only at the unlock: other locks may remain, and a shared waiter
+   * has no read that would wait for the commit.
+   */
   void passReservation(long id, long nowNanos) {
-    if (holderId == id) {
+    if (holderId != id) {
+      return;
+    }
+    if (isHolderShared || isNextShared()) {
+      releaseKey(id, nowNanos);
+    } else {
       grantNext(nowNanos);
     }
   }
 
-  /** Grants the reservation if the key is free or the grant timeout has passed. */
+  /**
+   * Grants the reservation if the key is free or the grant timeout has passed.
+   *
+   * @param isKeyLocked whether a lock conflicts with that of the next waiter
+   */
   void advanceQueue(boolean isKeyLocked, long nowNanos) {
     while (!blockedReads.isEmpty()
         && nowNanos - blockedReads.element().arrivalNanos() >= READ_TIMEOUT.toNanos()) {
@@ -132,10 +150,16 @@ final class ReservationQueue {
     holderId = NO_HOLDER;
   }
 
-  /** Returns whether {@code id} would overtake an older transaction by locking the key. */
-  boolean hasOlderTransaction(long id) {
+  /** Returns whether {@code id} would delay an older transaction by locking the key. */
+  boolean hasOlderTransaction(long id, boolean isShared) {
     return holderId != id
-        && ((holderId != NO_HOLDER && holderId < id) || waiters.lowerKey(id) != null);
+        && ((holderId != NO_HOLDER && holderId < id && !(isShared && isHolderShared))
+            || waiters.headMap(id).values().stream()
+                .anyMatch(waiter -> !(isShared && waiter.isShared())));
+  }
+
+  boolean isNextShared() {
+    return hasWaiters() && waiters.firstEntry().getValue().isShared();
   }
 
   boolean hasWaiters() {
@@ -163,11 +187,17 @@ final class ReservationQueue {
   }
 
   private void grantNext(long nowNanos) {
-    var next = waiters.pollFirstEntry();
-    holderId = next == null ? NO_HOLDER : next.getKey();
+    holderId = NO_HOLDER;
+    isHolderShared = isNextShared();
     lastChangeNanos = nowNanos;
-    if (next != null) {
+    while (hasWaiters() && (holderId == NO_HOLDER || (isHolderShared && isNextShared()))) {
+      var next = waiters.pollFirstEntry();
+      holderId = next.getKey();
       next.getValue().callback().accept(new Answer(true, isHot()));
+    }
+    // The last shared grant has a holder only so that an exclusive waiter does not overtake it.
+    if (isHolderShared && !hasWaiters()) {
+      holderId = NO_HOLDER;
     }
   }
 }

@@ -95,7 +95,7 @@ class ReservationQueueTest {
     addWaiters(10);
 
     assertThat(List.of(5L, 15L, 20L, 25L))
-        .map(queue::hasOlderTransaction)
+        .map(id -> queue.hasOlderTransaction(id, /* isShared= */ false))
         .containsExactly(false, true, false, true);
   }
 
@@ -118,10 +118,48 @@ class ReservationQueueTest {
     assertThat(List.of(idleNanos - 1, idleNanos)).map(queue::isIdle).containsExactly(false, true);
   }
 
+  @Test
+  void grantsConsecutiveSharedWaitersTogetherAndAnExclusiveOneAtTheUnlock() {
+    addWaiters(/* isShared= */ true, 10, 20, 40);
+    addWaiters(30);
+
+    queue.advanceQueue(false, 0);
+    queue.advanceQueue(false, 0);
+    queue.passReservation(20, 0);
+    queue.advanceQueue(true, 0);
+    assertThat(answers).containsExactly("10 GRANTED", "20 GRANTED");
+
+    queue.advanceQueue(false, 0);
+    queue.passReservation(30, 0);
+    assertThat(answers).last().isEqualTo("30 GRANTED");
+
+    queue.advanceQueue(false, 0);
+    assertThat(answers).last().isEqualTo("40 GRANTED");
+    assertThat(queue.isEmpty()).isTrue();
+  }
+
+  @Test
+  void sharedLockWaitsOnlyForOlderExclusiveWaitersAndMakesNoKeyHot() {
+    addWaiters(/* isShared= */ true, 10, 11, 12, 13, 14);
+    addWaiters(20);
+
+    assertThat(queue.hasOlderTransaction(15, /* isShared= */ true)).isFalse();
+    assertThat(queue.hasOlderTransaction(15, /* isShared= */ false)).isTrue();
+    assertThat(queue.hasOlderTransaction(25, /* isShared= */ true)).isTrue();
+    assertThat(queue.isHot()).isFalse();
+  }
+
   private void addWaiters(long... ids) {
+    addWaiters(/* isShared= */ false, ids);
+  }
+
+  private void addWaiters(boolean isShared, long... ids) {
     for (long id : ids) {
       queue.addWaiter(
-          id, answer -> answers.add(id + (answer.isGranted() ? " GRANTED" : " NOT_GRANTED")), 0);
+          id,
+          isShared,
+          answer -> answers.add(id + (answer.isGranted() ? " GRANTED" : " NOT_GRANTED")),
+          0);
     }
   }
 }

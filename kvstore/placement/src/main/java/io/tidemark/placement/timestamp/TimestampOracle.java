@@ -3,6 +3,7 @@ package io.tidemark.placement.timestamp;
 import com.google.common.base.Ticker;
 import io.grpc.Status;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import java.time.Duration;
@@ -75,8 +76,8 @@ public final class TimestampOracle {
   /**
    * Returns the first of {@code count} consecutive timestamps. Never blocks.
    *
-   * <p>The timestamp after each batch is never issued. A transaction can commit at the successor of
-   * any issued timestamp, and every timestamp that is issued afterward must still be greater.
+   * <p>The {@link Limits#MAX_SHARED_LOCKS} timestamps after each batch are never issued.
+   * Transactions can commit at them, and every timestamp that is issued afterward must be greater.
    */
   public synchronized long allocateTimestamps(int count) {
     if (count < 1 || count > MAX_BATCH_SIZE) {
@@ -97,12 +98,13 @@ public final class TimestampOracle {
               + Timestamps.format(predecessorBoundTs));
     }
     long firstTs = Math.max(lastTs + 1, clockTs);
-    if (firstTs + count > boundTs || ticker.read() - leaseEndNanos >= 0) {
+    long lastSkippedTs = firstTs + count - 1 + Limits.MAX_SHARED_LOCKS;
+    if (lastSkippedTs > boundTs || ticker.read() - leaseEndNanos >= 0) {
       throw new UnavailableException(
           "placement has not renewed its timestamp lease with the metadata servers");
     }
     checkLead(firstTs, count, clockTs);
-    lastTs = firstTs + count;
+    lastTs = lastSkippedTs;
     return firstTs;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Limits;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -25,12 +26,14 @@ class TimestampOracleTest {
     TimestampOracle oracle = startTerm();
 
     assertThat(oracle.allocateTimestamps(10)).isEqualTo(fromMillis(1_000_000));
-    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_000) + 11);
+    assertThat(oracle.allocateTimestamps(1))
+        .isEqualTo(fromMillis(1_000_000) + 10 + Limits.MAX_SHARED_LOCKS);
     wallMillis += 5;
     assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_005));
     wallMillis -= 60_000;
     oracle.renewLease(this::storeBound);
-    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_005) + 2);
+    assertThat(oracle.allocateTimestamps(1))
+        .isEqualTo(fromMillis(1_000_005) + 1 + Limits.MAX_SHARED_LOCKS);
   }
 
   @Test
@@ -126,7 +129,7 @@ class TimestampOracleTest {
   void stoppedOracleNamesATimestampThatItNeverExceeds() {
     TimestampOracle oracle = startTerm();
     long firstTs = oracle.allocateTimestamps(10);
-    assertThat(oracle.stopAllocation()).hasValue(firstTs + 10);
+    assertThat(oracle.stopAllocation()).hasValue(firstTs + 9 + Limits.MAX_SHARED_LOCKS);
     oracle.renewLease(this::storeBound);
     assertThatThrownBy(() -> oracle.allocateTimestamps(1)).hasMessageContaining("has ended");
   }

@@ -32,7 +32,9 @@ public final class CommitHistory {
           .map(Key::parseHex)
           .toList();
 
-  private final Map<Long, List<Mutation>> mutationsByStartTs = new HashMap<>();
+  private record Transaction(List<Mutation> mutations, Set<Key> lockOnlyKeys, boolean isBlind) {}
+
+  private final Map<Long, Transaction> transactionsByStartTs = new HashMap<>();
   private final Map<Long, TransactionStatus> outcomesByStartTs = new HashMap<>();
   private final Map<Key, NavigableMap<Long, Change>> versionsByKey =
       Maps.toMap(KEYS, _ -> new TreeMap<>());
@@ -46,8 +48,10 @@ public final class CommitHistory {
 
   private final Map<Change, Long> startTsByChange = new HashMap<>();
 
-  public void recordTransaction(long startTs, List<Mutation> mutations) {
-    mutationsByStartTs.put(startTs, mutations);
+  /** The mutations of {@code lockOnlyKeys} are not written. */
+  public void recordTransaction(
+      long startTs, List<Mutation> mutations, Set<Key> lockOnlyKeys, boolean isBlind) {
+    transactionsByStartTs.put(startTs, new Transaction(mutations, lockOnlyKeys, isBlind));
   }
 
   /** Records the answer to a commit request when it is applied, whether or not it is delivered. */
@@ -64,9 +68,21 @@ public final class CommitHistory {
           previous,
           status);
     } else if (status.getState() == TransactionStatus.State.COMMITTED) {
-      mutationsByStartTs
-          .get(startTs)
-          .forEach(mutation -> recordWrite(mutation, startTs, status.getCommitTs()));
+      Transaction transaction = transactionsByStartTs.get(startTs);
+      for (Mutation mutation : transaction.mutations()) {
+        Key key = Key.of(mutation.getKey());
+        boolean isWritten = !transaction.lockOnlyKeys().contains(key);
+        boolean mayOverwrite = isWritten && transaction.isBlind();
+        checkProperty(
+            versionsByKey.get(key).higherKey(mayOverwrite ? status.getCommitTs() - 1 : startTs)
+                == null,
+            "transaction %d committed after a conflicting write to key %s",
+            startTs,
+            key);
+        if (isWritten) {
+          recordWrite(mutation, startTs, status.getCommitTs());
+        }
+      }
     }
   }
 
@@ -119,14 +135,8 @@ public final class CommitHistory {
         key,
         commitTs,
         startTs);
-    NavigableMap<Long, Change> versions = versionsByKey.get(key);
-    checkProperty(
-        versions.higherKey(startTs) == null,
-        "transaction %d overwrote a concurrent write to key %s",
-        startTs,
-        key);
     var change = new Change(key, commitTs, mutation.hasValue() ? mutation.getValue() : null);
-    versions.put(commitTs, change);
+    versionsByKey.get(key).put(commitTs, change);
     startTsByChange.put(change, startTs);
   }
 }

@@ -21,6 +21,7 @@ import io.tidemark.simulation.environment.Fault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -32,6 +33,9 @@ final class ClientTransaction {
   private static final int MAX_PAUSE_MILLIS = 6000;
   private static final int MAX_HEARTBEAT_INTERVAL_MILLIS = 2000;
 
+  /** The primary of half of the blind transactions, which share its lock. */
+  private static final Key HOT_KEY = CommitHistory.KEYS.get(4);
+
   private final Environment environment;
   private final Cluster cluster;
   private final long startTs;
@@ -39,21 +43,33 @@ final class ClientTransaction {
   private final Key primaryKey;
   private final List<KvResult> prewriteResults = new ArrayList<>();
   private final boolean allowsLaterCommit;
+  private final boolean isBlind;
+
+  /** The last of several keys may be locked without a write. */
+  private final Set<Key> lockOnlyKeys;
+
   private long minCommitTs;
 
   ClientTransaction(Environment environment, Cluster cluster, CommitHistory history) {
     this.environment = environment;
     this.cluster = cluster;
     startTs = environment.issueTimestamp();
+    allowsLaterCommit = environment.drawChance(0.8);
+    isBlind = allowsLaterCommit && environment.drawChance(0.4);
     mutations =
-        Stream.generate(() -> environment.drawElement(CommitHistory.KEYS))
+        Stream.concat(
+                isBlind && environment.drawChance(0.5) ? Stream.of(HOT_KEY) : Stream.empty(),
+                Stream.generate(() -> environment.drawElement(CommitHistory.KEYS)))
             .distinct()
             .limit(1 + environment.drawInt(3))
             .map(this::drawMutation)
             .toList();
     primaryKey = Key.of(mutations.getFirst().getKey());
-    allowsLaterCommit = environment.drawChance(0.8);
-    history.recordTransaction(startTs, mutations);
+    lockOnlyKeys =
+        mutations.size() > 1 && environment.drawChance(0.2)
+            ? Set.of(Key.of(mutations.getLast().getKey()))
+            : Set.of();
+    history.recordTransaction(startTs, mutations, lockOnlyKeys, isBlind);
   }
 
   void startCommit() {
@@ -68,7 +84,12 @@ final class ClientTransaction {
             .setExpiryTs(Timestamps.plus(startTs, LOCK_TTL))
             .setPrimaryGroup(cluster.findGroup(primaryKey).getId().value())
             .setAllowsLaterCommit(allowsLaterCommit)
-            .addMutations(mutation);
+            .setIsBlind(isBlind);
+    if (lockOnlyKeys.contains(Key.of(mutation.getKey()))) {
+      request.addLockOnlyKeys(mutation.getKey());
+    } else {
+      request.addMutations(mutation);
+    }
     cluster.executeOperation(
         Key.of(mutation.getKey()),
         KvOperation.newBuilder().setPrewrite(request),

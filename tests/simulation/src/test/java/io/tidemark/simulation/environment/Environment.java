@@ -2,6 +2,7 @@ package io.tidemark.simulation.environment;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,7 +45,8 @@ public final class Environment {
 
   /** Returns the next timestamp of the placement service. */
   public long issueTimestamp() {
-    lastTimestamp = Math.max(lastTimestamp + 1, Timestamps.fromMillis(nowMillis));
+    lastTimestamp =
+        Math.max(lastTimestamp + 1 + Limits.MAX_SHARED_LOCKS, Timestamps.fromMillis(nowMillis));
     return lastTimestamp;
   }
 

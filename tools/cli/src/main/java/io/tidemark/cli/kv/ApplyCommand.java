@@ -21,7 +21,8 @@ import tools.jackson.databind.JsonNode;
     name = "apply",
     description = {
       "Apply JSON Lines from standard input, one atomic transaction per line.",
-      "Prints each line's id, outcome (committed, aborted or unknown) and commit_ts as it finishes."
+      "Prints each line's id, outcome (committed, condition_failed, aborted or unknown) and commit_ts as it finishes."
+          + " A line with expect writes nothing unless those keys have those values when it commits."
           + " Pass the transaction field of an unknown outcome to 'kv outcome'."
           + " Conflicts are retried. Stops reading at a malformed line, and exits with status 1"
           + " unless every transaction committed."
@@ -36,6 +37,7 @@ final class ApplyCommand extends ClientCommand {
 
   private enum Outcome {
     COMMITTED,
+    CONDITION_FAILED,
     ABORTED,
     UNKNOWN
   }
@@ -62,6 +64,7 @@ final class ApplyCommand extends ClientCommand {
   @Mixin private EncodingOption encodingOption;
 
   private final LongAdder committedCount = new LongAdder();
+  private final LongAdder failedConditionCount = new LongAdder();
 
   @Override
   void executeWithClient(TidemarkClient client) throws IOException, InterruptedException {
@@ -78,47 +81,64 @@ final class ApplyCommand extends ClientCommand {
           next = reader.readLine()) {
         TransactionLine line = next.get();
         executor.submitTask(
-            line.writes().keySet(), line.estimateHeapBytes(), () -> applyLine(client, line));
+            line.getKeys(), line.estimateHeapBytes(), () -> applyLine(client, line));
         submittedCount++;
       }
     }
     if (committedCount.sum() < submittedCount) {
+      long conditionCount = failedConditionCount.sum();
       throw new TidemarkException(
-          "%d of %d transactions aborted or have an unknown outcome"
-              .formatted(submittedCount - committedCount.sum(), submittedCount));
+          "%d of %d transactions aborted or have an unknown outcome%s"
+              .formatted(
+                  submittedCount - committedCount.sum() - conditionCount,
+                  submittedCount,
+                  conditionCount == 0
+                      ? ""
+                      : ", and the condition of %d failed".formatted(conditionCount)));
     }
   }
 
   private void applyLine(TidemarkClient client, TransactionLine line) {
-    printJsonLine(
-        switch (runTransaction(client, line)) {
-          case CommitResult.Committed(long commitTs) -> {
-            committedCount.increment();
-            yield new Result(line.id(), Outcome.COMMITTED, commitTs, null);
-          }
-          case CommitResult.Aborted(TidemarkException cause) ->
-              new Result(line.id(), Outcome.ABORTED, null, cause.getMessage());
-          case CommitResult.Unknown(
-                  TransactionId transaction,
-                  long minCommitTs,
-                  TidemarkException cause) ->
-              new Result(
-                  line.id(),
-                  Outcome.UNKNOWN,
-                  /* commitTs= */ null,
-                  minCommitTs,
-                  transaction.toString(),
-                  cause.getMessage());
-        });
+    printJsonLine(runTransaction(client, line));
     getOut().flush();
   }
 
   /** An exception, such as a refused certificate, precedes every commit request. */
-  private static CommitResult runTransaction(TidemarkClient client, TransactionLine line) {
+  private Result runTransaction(TidemarkClient client, TransactionLine line) {
     try {
-      return client.runTransaction(line::bufferWrites);
+      return createResult(line.id(), client.runTransaction(line::bufferWrites));
+    } catch (TransactionLine.ConditionFailedException e) {
+      failedConditionCount.increment();
+      return new Result(
+          line.id(),
+          Outcome.CONDITION_FAILED,
+          null,
+          "key '%s' differs from its expected value"
+              .formatted(encodingOption.getEncoding().formatKey(e.key)));
     } catch (TidemarkException e) {
-      return new CommitResult.Aborted(e);
+      return createResult(line.id(), new CommitResult.Aborted(e));
     }
+  }
+
+  private Result createResult(JsonNode id, CommitResult result) {
+    return switch (result) {
+      case CommitResult.Committed(long commitTs) -> {
+        committedCount.increment();
+        yield new Result(id, Outcome.COMMITTED, commitTs, null);
+      }
+      case CommitResult.Aborted(TidemarkException cause) ->
+          new Result(id, Outcome.ABORTED, null, cause.getMessage());
+      case CommitResult.Unknown(
+              TransactionId transaction,
+              long minCommitTs,
+              TidemarkException cause) ->
+          new Result(
+              id,
+              Outcome.UNKNOWN,
+              /* commitTs= */ null,
+              minCommitTs,
+              transaction.toString(),
+              cause.getMessage());
+    };
   }
 }

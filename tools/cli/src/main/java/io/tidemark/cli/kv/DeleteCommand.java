@@ -21,6 +21,11 @@ final class DeleteCommand extends ClientCommand {
   @Override
   void executeWithClient(TidemarkClient client) {
     Key parsedKey = encodingOption.getEncoding().parseKey(key);
-    printCommit(client.runTransaction(transaction -> transaction.delete(parsedKey)));
+    printCommit(
+        client.runTransaction(
+            transaction -> {
+              transaction.markBlind();
+              transaction.delete(parsedKey);
+            }));
   }
 }

@@ -26,6 +26,11 @@ final class PutCommand extends ClientCommand {
   void executeWithClient(TidemarkClient client) {
     Key parsedKey = encodingOption.getEncoding().parseKey(key);
     ByteString parsedValue = ByteString.copyFrom(encodingOption.getEncoding().parseBytes(value));
-    printCommit(client.runTransaction(transaction -> transaction.put(parsedKey, parsedValue)));
+    printCommit(
+        client.runTransaction(
+            transaction -> {
+              transaction.markBlind();
+              transaction.put(parsedKey, parsedValue);
+            }));
   }
 }

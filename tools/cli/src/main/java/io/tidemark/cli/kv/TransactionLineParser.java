@@ -7,6 +7,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.cli.option.Encoding;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import tools.jackson.core.JsonParser;
@@ -19,7 +20,14 @@ final class TransactionLineParser {
   private final JsonParser parser;
   private final Encoding encoding;
   private final Map<Key, Optional<ByteString>> writes = new HashMap<>();
+  private final Map<Key, Optional<ByteString>> expectedValues = new LinkedHashMap<>();
+
+  /** These two count the written and the expected keys, and the written values. */
+  private int keyCount;
+
   private long byteCount;
+
+  private long expectedByteCount;
 
   /** {@code parser} must be at the first token of the line. */
   TransactionLineParser(JsonParser parser, Encoding encoding) {
@@ -37,13 +45,14 @@ final class TransactionLineParser {
         case "puts" -> parseArray(name, this::parsePut);
         case "deletes" ->
             parseArray(name, () -> addWrite(parseBytes("a deleted key"), Optional.empty()));
+        case "expect" -> parseArray(name, this::parseExpectedValue);
         default ->
             throw new InvalidInputException(
-                "unknown field '%s'; expected id, puts or deletes".formatted(name));
+                "unknown field '%s'; expected id, puts, deletes or expect".formatted(name));
       }
     }
     checkInput(parser.nextToken() == null, "expected one JSON object per line");
-    return new TransactionLine(id, writes);
+    return new TransactionLine(id, writes, expectedValues);
   }
 
   private void parseArray(String name, Runnable elementParser) {
@@ -77,6 +86,55 @@ final class TransactionLineParser {
     addWrite(key, Optional.of(UnsafeByteOperations.unsafeWrap(value)));
   }
 
+  /** A missing value is an error, so that a misspelled line does not expect an absent key. */
+  private void parseExpectedValue() {
+    checkInput(parser.hasToken(JsonToken.START_OBJECT), "each element of expect must be an object");
+    byte[] key = null;
+    byte[] value = null;
+    boolean hasValue = false;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parser.nextToken();
+      switch (name) {
+        case "key" -> key = parseBytes(name);
+        case "value" -> {
+          value = parser.hasToken(JsonToken.VALUE_NULL) ? null : parseBytes(name);
+          hasValue = true;
+        }
+        default ->
+            throw new InvalidInputException(
+                "unknown field '%s' in expect; expected key or value".formatted(name));
+      }
+    }
+    if (key == null || !hasValue) {
+      throw new InvalidInputException(
+          "each element of expect needs both key and value; a null value means absent");
+    }
+    addExpectedValue(key, Optional.ofNullable(value).map(UnsafeByteOperations::unsafeWrap));
+  }
+
+  private void addExpectedValue(byte[] keyBytes, Optional<ByteString> value) {
+    Limits.checkValueSize(countBytes(value));
+    Key key = addKey(keyBytes);
+    Optional<ByteString> replaced = expectedValues.put(key, value);
+    if (replaced == null) {
+      expectedByteCount += countBytes(value);
+    } else if (!replaced.equals(value)) {
+      throw new InvalidInputException(
+          "key '%s' has two different values in expect".formatted(encoding.formatKey(key)));
+    }
+    Limits.checkTransactionSize(keyCount, Math.max(byteCount, expectedByteCount));
+  }
+
+  private Key addKey(byte[] keyBytes) {
+    Limits.checkKeySize(keyBytes.length);
+    Key key = Key.wrap(keyBytes);
+    if (!writes.containsKey(key) && !expectedValues.containsKey(key)) {
+      keyCount++;
+      byteCount += key.size();
+    }
+    return key;
+  }
+
   private byte[] parseBytes(String subject) {
     checkInput(parser.hasToken(JsonToken.VALUE_STRING), subject + " must be a string");
     return encoding.parseBytes(parser.getString());
@@ -86,15 +144,14 @@ final class TransactionLineParser {
    * The last of several puts of a key wins. A put and a delete have no order, so both is an error.
    */
   private void addWrite(byte[] keyBytes, Optional<ByteString> value) {
-    Limits.checkKeySize(keyBytes.length);
-    Key key = Key.wrap(keyBytes);
+    Key key = addKey(keyBytes);
     Optional<ByteString> replaced = writes.put(key, value);
     if (replaced != null && replaced.isPresent() != value.isPresent()) {
       throw new InvalidInputException(
           "key '%s' is in both puts and deletes".formatted(encoding.formatKey(key)));
     }
-    byteCount += countBytes(value) + (replaced == null ? key.size() : -countBytes(replaced));
-    Limits.checkTransactionSize(writes.size(), byteCount);
+    byteCount += countBytes(value) - (replaced == null ? 0 : countBytes(replaced));
+    Limits.checkTransactionSize(keyCount, byteCount);
   }
 
   private static int countBytes(Optional<ByteString> value) {

@@ -55,6 +55,8 @@ class TransactionLineReaderTest {
           {"deletes": [""]}                                        | key is empty
           {"deletes": ["\\ud800"]}                                 | unpaired surrogate
           {"puts": [{"key": "a", "value": ""}], "deletes": ["a"]}  | in both puts and deletes
+          {"expect": [{"key": "a"}]}                               | a null value means absent
+          {"expect": [{"key": "a", "value": null}, {"key": "a", "value": ""}]} | two different values
           """)
   void rejectsMalformedLineWithItsNumber(String line, String expectedMessage) {
     assertThatThrownBy(createReader("\n" + line + "\n{}")::readLine)
