@@ -7,6 +7,7 @@ import io.tidemark.engine.mvcc.Version;
 import io.tidemark.engine.proto.IngestFile;
 import io.tidemark.engine.storage.SstFileBuilder;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 
 /** Builds the SST file of an {@link IngestFile} command. Not thread-safe. */
 public final class IngestFileWriter implements AutoCloseable {
@@ -38,6 +39,11 @@ public final class IngestFileWriter implements AutoCloseable {
   /** Returns the contents of the file, which must have at least one version. */
   public ByteString finishFile() {
     return builder.finishFile();
+  }
+
+  /** As {@link #finishFile}, but returns a path that is valid until {@link #close}. */
+  public Path finishInPlace() {
+    return builder.finishInPlace();
   }
 
   @Override

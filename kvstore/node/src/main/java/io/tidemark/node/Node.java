@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import com.google.common.io.Closer;
 import io.grpc.Channel;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
@@ -33,6 +34,7 @@ import io.tidemark.node.health.LeaderEligibility;
 import io.tidemark.node.health.MetadataLinkMonitor;
 import io.tidemark.node.health.ProgressMonitor;
 import io.tidemark.node.ingest.FileReplicator;
+import io.tidemark.node.ingest.FileStager;
 import io.tidemark.node.kv.KvService;
 import io.tidemark.node.maintenance.NodeMaintenance;
 import io.tidemark.node.move.MoveTargetClient;
@@ -41,6 +43,7 @@ import io.tidemark.node.move.RegionMover;
 import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.placement.HeartbeatSender;
 import io.tidemark.placement.LedGroup;
+import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.RaftReplicaHost;
 import io.tidemark.replication.Replica;
@@ -76,6 +79,7 @@ public final class Node implements Closeable {
   private final HostedGroups groups;
   private final TimestampCloser closer;
   private final FileReplicator fileReplicator = new FileReplicator(this::findChannel);
+  private final FileStager fileStager;
 
   private Node(
       ServerContext context,
@@ -98,6 +102,13 @@ public final class Node implements Closeable {
     parts.register(client::close);
 
     ReplicaHost replicaHost = startReplicaHost(directory);
+    fileStager =
+        new FileStager(
+            name,
+            replicaHost.getFileTransfers(),
+            fileReplicator,
+            this::listReplicas,
+            metadata.getClusterVersion()::getActiveVersion);
     var origin = new DiskOrigin(context.getDataDirectory(), replicaHost, metadata);
     if (!StoreMetadata.of(metadata).getGroupTable().readValue().groups().isEmpty()) {
       origin.verifyDisk();
@@ -169,6 +180,10 @@ public final class Node implements Closeable {
     return fileReplicator;
   }
 
+  public FileStager getFileStager() {
+    return fileStager;
+  }
+
   public HostedGroups getGroups() {
     return groups;
   }
@@ -193,6 +208,7 @@ public final class Node implements Closeable {
                     : findChannel(node));
     parts.register(replicaHost::close);
     context.getRpcServer().addDirectService(replicaHost.getService(), Role.NODE);
+    context.getRpcServer().addDirectService(replicaHost.getFileTransfers().getService(), Role.NODE);
     return replicaHost;
   }
 
@@ -322,6 +338,15 @@ public final class Node implements Closeable {
                           group.getStore().getRegions())));
     }
     return ledGroups;
+  }
+
+  private List<String> listReplicas(GroupId group) {
+    return StoreMetadata.of(metadata)
+        .getGroupTable()
+        .getCachedValue()
+        .findGroup(group)
+        .map(GroupAssignment::replicas)
+        .orElse(List.of());
   }
 
   private Channel getChannel(String node) {

@@ -1,5 +1,6 @@
 package io.tidemark.replication;
 
+import io.tidemark.replication.staging.FileTransfers;
 import io.tidemark.replication.transport.PeerStreams;
 import io.tidemark.runtime.config.StoreConfig;
 import java.util.concurrent.Executor;
@@ -10,4 +11,9 @@ import java.util.concurrent.Executor;
  * @param executor runs handlers that may block. It uses platform threads, so that CPU-bound virtual
  *     threads elsewhere in the process cannot delay a heartbeat.
  */
-record HostContext(String localNode, StoreConfig config, PeerStreams streams, Executor executor) {}
+record HostContext(
+    String localNode,
+    StoreConfig config,
+    PeerStreams streams,
+    FileTransfers transfers,
+    Executor executor) {}

@@ -29,6 +29,7 @@ final class IncomingRequests implements RequestHandler {
   private final TrialElection trialElection;
   private final LongSupplier appliedIndex;
   private final Executor executor;
+  private final AttachmentGate attachmentGate;
   private final CatchUpBudget catchUpBudget;
   private final AtomicReference<@Nullable Message> unansweredInstall = new AtomicReference<>();
 
@@ -40,8 +41,10 @@ final class IncomingRequests implements RequestHandler {
       RejoinGate gate,
       TrialElection trialElection,
       LongSupplier appliedIndex,
+      AttachmentGate attachmentGate,
       CatchUpBudget catchUpBudget,
       Executor executor) {
+    this.attachmentGate = attachmentGate;
     this.catchUpBudget = catchUpBudget;
     this.node = node;
     this.gate = gate;
@@ -107,6 +110,8 @@ final class IncomingRequests implements RequestHandler {
   /** Returns the response, or null if the handler sends it through {@code closure}. */
   private @Nullable Message dispatchRequest(Message request, ResponseClosure closure) {
     return switch (request) {
+      case AppendEntriesRequest append when !attachmentGate.tryAdmitEntries(append) ->
+          PeerResponse.ofError(RaftError.EBUSY, "the replica is downloading a file").message();
       case AppendEntriesRequest append when CatchUpBudget.isCatchUp(append) ->
           appendCommittedEntries(append, closure);
       case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, closure);

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.NodeId;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -366,6 +367,11 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
 
   Duration pollAppendLatency() {
     return log.pollAppendLatency();
+  }
+
+  boolean hasStoredEntry(LogId id) {
+    LogEntry entry = log.getEntry(id.getIndex());
+    return entry != null && entry.getId().equals(id);
   }
 
   long getSyncedIndex() {

@@ -2,6 +2,7 @@ package io.tidemark.replication;
 
 import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
 
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.google.protobuf.ByteString;
@@ -10,6 +11,9 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.FileLocation;
+import io.tidemark.api.proto.ReadChunkRequest;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.log.AttachmentFiles;
 import io.tidemark.replication.proto.GetMemberStateRequest;
 import io.tidemark.replication.proto.MemberState;
@@ -17,10 +21,12 @@ import io.tidemark.replication.rejoin.LossDeclaration;
 import io.tidemark.replication.rejoin.RejoinGate;
 import io.tidemark.replication.rejoin.RejoinPoller;
 import io.tidemark.replication.rejoin.RejoinRecords;
+import io.tidemark.replication.staging.FileEntry;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.RequestHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +52,8 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final FollowerTracker followers;
   private final RaftSnapshotTrigger snapshotTrigger;
   private final RaftNode node;
+  private final AttachmentFiles attachments;
+  private final ReplicaListener listener;
   private final PeerCaller caller;
   private final TrialElection trialElection;
   private final OverrideExecutor lossOverride;
@@ -73,9 +81,13 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     this.members = List.copyOf(members);
     this.closeListener = closeListener;
     gate = new RejoinGate(host.localNode(), members, records, listener::prepareLeaderlessRejoin);
-    var attachments =
+    this.listener = listener;
+    attachments =
         new AttachmentFiles(
-            directory.getLogPath(), stateMachine::locateAttachment, listener::onFailure);
+            directory.getLogPath(),
+            stateMachine::locateAttachment,
+            listener::onFailure,
+            host.transfers().getStagingArea()::linkFile);
     driver = new StateMachineDriver<>(host, group, stateMachine, attachments, listener, this);
     followers = new FollowerTracker(driver::getAppliedIndex, host.config().electionTimeout());
     snapshotTrigger =
@@ -105,6 +117,8 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
         gate,
         trialElection,
         driver::getAppliedIndex,
+        new AttachmentGate(
+            group, host.transfers().getStagingArea(), attachments, driver::getSnapshotLogId),
         new CatchUpBudget(RaftSettings.computeCatchUpBytes(host.config())),
         host.executor());
   }
@@ -131,6 +145,42 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
           node.apply(
               new Task(buffer, new Proposal<>(result, requests::toException), getLeaderTerm()));
         });
+  }
+
+  @Override
+  public CompletableFuture<R> proposeFileEntry(ByteString data, FileLocation source) {
+    host.transfers().copyToQuorum(source, members);
+    if (!host.transfers().getStagingArea().tryClaimFiles(List.of(source.getFile()))) {
+      throw new UnavailableException("another entry has taken file " + source.getFile().getName());
+    }
+    return proposeEntry(new FileEntry(source.getFile(), data).encodeEntry());
+  }
+
+  /**
+   * Returns the attachment that a follower downloads. A download whose checksum was wrong starts
+   * again at offset 0, so damage that would stall the follower forever is found there.
+   */
+  Optional<Path> findAttachment(ReadChunkRequest request) {
+    FileLocation source = request.getSource();
+    var id = new LogId(source.getEntry().getIndex(), source.getEntry().getTerm());
+    boolean wasLogged = node.hasStoredEntry(id);
+    try {
+      if (request.getOffset() == 0 || !attachments.hasFile(id)) {
+        attachments.verifyFile(id, source.getFile());
+      }
+      return Optional.of(attachments.getPath(id));
+    } catch (IOException e) {
+      // The log links a file before it stores the entry, and deletes it afterward.
+      if (wasLogged && node.hasStoredEntry(id) && DamagedFileException.isCauseOf(e)) {
+        listener.onFailure(e);
+      }
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public boolean hasStoredEntry(LogId id) {
+    return node.hasStoredEntry(id);
   }
 
   @Override

@@ -9,7 +9,10 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.FileLocation;
+import io.tidemark.api.proto.ReadChunkRequest;
 import io.tidemark.replication.rejoin.RejoinRecords;
+import io.tidemark.replication.staging.FileTransfers;
 import io.tidemark.replication.transport.PeerStreams;
 import io.tidemark.replication.transport.RaftService;
 import io.tidemark.replication.transport.RequestHandler;
@@ -62,13 +65,32 @@ public final class RaftReplicaHost implements ReplicaHost {
     Names.checkName("node name", localNode);
     this.directory = directory;
     var streams = new PeerStreams(channelResolver, config.electionTimeout().multipliedBy(3));
-    context = new HostContext(localNode, config, streams, executor);
+    var transfers =
+        new FileTransfers(
+            localNode,
+            directory.resolve("staged"),
+            node -> channelResolver.apply(node, StreamType.DATA),
+            this::findAttachment,
+            executor);
+    context = new HostContext(localNode, config, streams, transfers, executor);
     NodeManager.getInstance().addAddress(PeerIds.toPeerId(localNode).getEndpoint());
   }
 
   @Override
   public BindableService getService() {
     return new RaftService(group -> Optional.ofNullable(handlers.get(group)));
+  }
+
+  @Override
+  public FileTransfers getFileTransfers() {
+    return context.transfers();
+  }
+
+  private Optional<Path> findAttachment(ReadChunkRequest request) {
+    return Optional.of(request.getSource())
+        .filter(FileLocation::hasEntry)
+        .map(source -> replicas.get(new GroupId(source.getEntry().getGroup())))
+        .flatMap(replica -> replica.findAttachment(request));
   }
 
   @Override
@@ -187,6 +209,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   public void close() {
     List.copyOf(replicas.values()).forEach(Replica::close);
     context.streams().close();
+    context.transfers().close();
     executor.shutdown();
   }
 

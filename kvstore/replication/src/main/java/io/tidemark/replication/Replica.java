@@ -3,6 +3,7 @@ package io.tidemark.replication;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.FileLocation;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.LossDeclaration;
 import java.time.Duration;
@@ -33,6 +34,15 @@ public interface Replica<R> extends AutoCloseable {
    * <p>The caller bounds the number and size of its outstanding proposals.
    */
   CompletableFuture<R> proposeEntry(ByteString data);
+
+  /**
+   * As {@link #proposeEntry}, with a file that the entry only names. It blocks until this node and
+   * a quorum have downloaded and synced the file. The other members do so before they append the
+   * entry. Needs protocol version 4.
+   *
+   * @throws UnavailableException if the transfer fails; the call then had no effect
+   */
+  CompletableFuture<R> proposeFileEntry(ByteString data, FileLocation source);
 
   /**
    * Completes once this leader has applied every entry that was committed before the call. It costs

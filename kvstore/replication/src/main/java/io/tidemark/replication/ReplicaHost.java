@@ -3,6 +3,7 @@ package io.tidemark.replication;
 import io.grpc.BindableService;
 import io.tidemark.api.GroupId;
 import io.tidemark.replication.rejoin.RejoinRecords;
+import io.tidemark.replication.staging.FileTransfers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,9 @@ import java.util.Set;
 public interface ReplicaHost extends AutoCloseable {
   /** Returns the service for peers. It never blocks, so it can run on the direct executor. */
   BindableService getService();
+
+  /** Returns the transfers that precede {@link Replica#proposeFileEntry}. */
+  FileTransfers getFileTransfers();
 
   /**
    * Starts this node's replica of {@code group} from whatever is on disk, and returns after loading

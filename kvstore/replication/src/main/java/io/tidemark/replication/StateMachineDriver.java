@@ -19,6 +19,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.log.AttachmentFiles;
 import io.tidemark.replication.snapshot.CheckedRaftSnapshotStorage;
+import io.tidemark.replication.staging.FileEntry;
 import io.tidemark.replication.transport.PeerCaller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,8 @@ final class StateMachineDriver<R> implements StateMachine {
   /** The events that the replica itself acts on. */
   interface Observer {
     void onEntryApplied(int byteCount);
+
+    boolean hasStoredEntry(LogId id);
 
     /** The leader or the configuration may have changed. */
     void onGroupChanged();
@@ -121,25 +124,37 @@ final class StateMachineDriver<R> implements StateMachine {
       @SuppressWarnings("unchecked") // Only RaftReplica<R> attaches closures to entries.
       Proposal<R> proposal = (Proposal<R>) entries.done();
       ByteString data = UnsafeByteOperations.unsafeWrap(entries.getData());
-      Optional<Path> attachmentFile = storeAttachment(entries);
+      Optional<FileEntry> fileEntry = FileEntry.parseEntry(data);
+      Optional<Path> attachmentFile = storeAttachment(entries, fileEntry);
       R result =
-          stateMachine.applyEntry(new CommittedEntry(entries.getIndex(), data, attachmentFile));
+          stateMachine.applyEntry(
+              new CommittedEntry(
+                  entries.getIndex(),
+                  fileEntry.map(FileEntry::payload).orElse(data),
+                  attachmentFile));
       appliedIndex = entries.getIndex();
       if (proposal != null) {
         proposal.result().complete(result);
       }
       RaftMetrics.APPLIED_ENTRIES.inc();
       RaftMetrics.APPLIED_BYTES.inc(data.size());
+      long byteCount = fileEntry.isPresent() ? fileEntry.get().file().getSizeBytes() : data.size();
       observer.onEntryApplied(
-          attachmentFile.isPresent() ? data.size() / ATTACHMENT_DISCOUNT_FACTOR : data.size());
+          Math.toIntExact(
+              attachmentFile.isPresent() ? byteCount / ATTACHMENT_DISCOUNT_FACTOR : byteCount));
     }
   }
 
-  private Optional<Path> storeAttachment(Iterator entries) {
+  private Optional<Path> storeAttachment(Iterator entries, Optional<FileEntry> fileEntry) {
+    var id = new LogId(entries.getIndex(), entries.getTerm());
     try {
-      return attachments.storeAttachment(
-          new LogId(entries.getIndex(), entries.getTerm()), entries.getData());
+      return fileEntry.isPresent()
+          ? Optional.of(
+              attachments.linkAttachment(
+                  id, fileEntry.get().file(), () -> observer.hasStoredEntry(id)))
+          : attachments.storeAttachment(id, entries.getData());
     } catch (IOException e) {
+      reportIfDamaged(e);
       throw new UncheckedIOException(e);
     }
   }

@@ -1,6 +1,7 @@
 package io.tidemark.replication;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,12 +42,22 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer>, Replica
 
   @Override
   public synchronized Integer applyEntry(CommittedEntry entry) {
-    String value = entry.data().toStringUtf8();
+    String value =
+        entry.data().toStringUtf8()
+            + entry.attachmentFile().map(ListStateMachine::readFile).orElse("");
     if (value.equals(FAILING_VALUE)) {
       throw new IllegalStateException("injected failure");
     }
     values.add(value);
     return values.size();
+  }
+
+  private static String readFile(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

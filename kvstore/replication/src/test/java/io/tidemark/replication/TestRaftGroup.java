@@ -14,8 +14,10 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.FileTransferGrpc;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.proto.RaftMethod;
 import io.tidemark.replication.proto.RaftRequest;
@@ -58,6 +60,7 @@ final class TestRaftGroup implements AutoCloseable {
   private final Set<List<String>> blockedLinks = ConcurrentHashMap.newKeySet();
   private final Set<RaftMethod> methodsToDrop = ConcurrentHashMap.newKeySet();
   private final Set<ClientCall<?, ?>> blockedStreams = ConcurrentHashMap.newKeySet();
+  private final Set<String> nodesWithoutFileTransfers = ConcurrentHashMap.newKeySet();
   private volatile int maxRequestBytes = Integer.MAX_VALUE;
 
   TestRaftGroup(Path directory) {
@@ -95,6 +98,7 @@ final class TestRaftGroup implements AutoCloseable {
         new RaftReplicaHost(
             name, getDisk(name), config.store(), (peer, _) -> findChannel(name, peer));
     server.addDirectService(host.getService(), Role.NODE);
+    server.addDirectService(host.getFileTransfers().getService(), Role.NODE);
     var state = new ListStateMachine();
     var records =
         new RejoinRecords(
@@ -183,7 +187,13 @@ final class TestRaftGroup implements AutoCloseable {
     return blockedStreams.size();
   }
 
+  /** Fails the file transfers to and from the nodes. Their Raft messages still arrive. */
+  void blockFileTransfers(String... names) {
+    nodesWithoutFileTransfers.addAll(List.of(names));
+  }
+
   void healNetwork() {
+    nodesWithoutFileTransfers.clear();
     isolatedNodes.clear();
     blockedLinks.clear();
   }
@@ -288,6 +298,13 @@ final class TestRaftGroup implements AutoCloseable {
           @Override
           public <Q, R> ClientCall<Q, R> interceptCall(
               MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            if (FileTransferGrpc.SERVICE_NAME.equals(method.getServiceName())) {
+              if (nodesWithoutFileTransfers.contains(sender)
+                  || nodesWithoutFileTransfers.contains(receiver)) {
+                throw Status.UNAVAILABLE.asRuntimeException();
+              }
+              return next.newCall(method, options);
+            }
             return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
               @Override
               public void sendMessage(Q message) {

@@ -74,7 +74,12 @@ public final class RestoreIngester {
                         Rejection.Reason.CONFLICT,
                         "restore %s is not in progress",
                         command.getRestoreId()));
-    storage.ingestFile(Table.LATEST, fence, command.getContents(), existingFile);
+    if (command.hasAttachmentChecksum()) {
+      storage.ingestAttachment(
+          Table.LATEST, fence, existingFile.orElseThrow(), command.getAttachmentChecksum());
+    } else {
+      storage.ingestFile(Table.LATEST, fence, command.getContents(), existingFile);
+    }
   }
 
   public void endRestore(EndRestore command) {

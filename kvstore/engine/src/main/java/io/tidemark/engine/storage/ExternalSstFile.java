@@ -3,6 +3,8 @@ package io.tidemark.engine.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Range;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -15,7 +17,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Optional;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -33,12 +34,15 @@ final class ExternalSstFile {
   private static final int TAIL_BYTES = 4 << 10;
 
   private final Path path;
-  private final ByteString contents;
+  private final int checksum;
 
-  /** Creates {@code path} as a link to {@code existingFile}, or else from {@code contents}. */
-  ExternalSstFile(Path path, ByteString contents, Optional<Path> existingFile) {
+  /**
+   * Creates {@code path} as a link to {@code existingFile}, or else from {@code contents}. {@code
+   * checksum} is the CRC-32C of the replicated contents.
+   */
+  ExternalSstFile(Path path, ByteString contents, Optional<Path> existingFile, int checksum) {
     this.path = path;
-    this.contents = contents;
+    this.checksum = checksum;
     try {
       Files.deleteIfExists(path);
       if (existingFile.isPresent()) {
@@ -59,6 +63,26 @@ final class ExternalSstFile {
    * @throws InvalidInputException only because of the contents, and so on every replica
    */
   QueuedFile verifyFile(KeyRanges ranges) {
+    try {
+      return checkContents(ranges);
+    } catch (InvalidInputException exception) {
+      checkLocalCopy(exception);
+      throw exception;
+    }
+  }
+
+  /** A replica that rejected a command for damage of its own copy would diverge. */
+  private void checkLocalCopy(InvalidInputException rejection) {
+    try {
+      if (MoreFiles.asByteSource(path).hash(Hashing.crc32c()).asInt() != checksum) {
+        throw new DamagedFileException(path + " does not match its checksum", rejection);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private QueuedFile checkContents(KeyRanges ranges) {
     checkGlobalSequenceNumber();
     try {
       return new QueuedFile(path.toString(), checkKeys(ranges));
@@ -75,8 +99,17 @@ final class ExternalSstFile {
    * file, and its Java API cuts the value off at the first zero byte.
    */
   private void checkGlobalSequenceNumber() {
-    String tail =
-        contents.substring(Math.max(0, contents.size() - TAIL_BYTES)).toString(ISO_8859_1);
+    String tail;
+    try {
+      long tailOffset = Math.max(0, Files.size(path) - TAIL_BYTES);
+      tail =
+          MoreFiles.asByteSource(path)
+              .slice(tailOffset, TAIL_BYTES)
+              .asCharSource(ISO_8859_1)
+              .read();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
     int nameOffset = tail.lastIndexOf(SEQUENCE_PROPERTY);
     if (nameOffset >= 0
         && !tail.startsWith("\0".repeat(Long.BYTES), nameOffset + SEQUENCE_PROPERTY.length())) {
@@ -118,14 +151,13 @@ final class ExternalSstFile {
     return rows.isValid() ? Key.wrap(rows.key()) : Key.MAXIMUM;
   }
 
+  /** Reads the file again, so that one failed read does not reject a command. */
   private boolean hasDamagedContents() {
     try {
-      try {
-        SstFiles.verifyChecksums(path);
-        return false;
-      } catch (DamagedFileException _) {
-        return Arrays.equals(Files.readAllBytes(path), contents.toByteArray());
-      }
+      SstFiles.verifyChecksums(path);
+      return false;
+    } catch (DamagedFileException _) {
+      return true;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

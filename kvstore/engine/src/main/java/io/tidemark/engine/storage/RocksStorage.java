@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -181,12 +183,28 @@ public final class RocksStorage implements Storage {
   @Override
   public void ingestFile(
       Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
+    var checksum = new CRC32C();
+    contents.asReadOnlyByteBufferList().forEach(checksum::update);
+    queueFile(
+        table,
+        ranges,
+        path -> new ExternalSstFile(path, contents, existingFile, (int) checksum.getValue()));
+  }
+
+  @Override
+  public void ingestAttachment(Table table, KeyRanges ranges, Path file, int checksum) {
+    queueFile(
+        table,
+        ranges,
+        path -> new ExternalSstFile(path, ByteString.EMPTY, Optional.of(file), checksum));
+  }
+
+  private void queueFile(Table table, KeyRanges ranges, Function<Path, ExternalSstFile> creator) {
     checkOpen();
     commitWrites();
     // The next file replaces a rejected one.
     Path path = directory.resolve("ingest-" + acceptedFileCount + ".tmp");
-    getIngestionQueue(table)
-        .addFile(new ExternalSstFile(path, contents, existingFile).verifyFile(ranges));
+    getIngestionQueue(table).addFile(creator.apply(path).verifyFile(ranges));
     acceptedFileCount++;
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionOptions;
@@ -62,12 +63,17 @@ public final class SstFileBuilder implements AutoCloseable {
 
   /** Returns the contents of the file, which must have at least one row. */
   public ByteString finishFile() {
-    runUnchecked(writer::finish);
     try {
-      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file.getPath()));
+      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(finishInPlace()));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** As {@link #finishFile}, but returns a path that is valid until {@link #close}. */
+  public Path finishInPlace() {
+    runUnchecked(writer::finish);
+    return file.getPath();
   }
 
   @Override

@@ -52,6 +52,12 @@ public interface Storage extends StorageReader, AutoCloseable {
    */
   void ingestFile(Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile);
 
+  /**
+   * As {@link #ingestFile}, for contents that only {@code file} holds. If it is invalid and does
+   * not have the CRC-32C {@code checksum}, that is damage of this replica instead of invalid input.
+   */
+  void ingestAttachment(Table table, KeyRanges ranges, Path file, int checksum);
+
   /** Makes the rows of all ingested files visible to later snapshots and estimates. Thread-safe. */
   void completeIngestion();
 

@@ -15,11 +15,15 @@ import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Replicates commands that carry an SST file, in the groups that this node leads. Thread-safe. */
+/**
+ * Replicates commands that contain bulk data, in the groups that this node leads: the writes of a
+ * rollback, and SST files until {@link FileStager} is enabled. Thread-safe.
+ */
 public final class FileReplicator {
   private static final Logger logger = LoggerFactory.getLogger(FileReplicator.class);
 
@@ -77,25 +81,38 @@ public final class FileReplicator {
                     <= HostedGroup.MAX_OUTSTANDING_BYTES);
   }
 
-  private void leaseDiskSpace(String node, int fileBytes) {
-    if (!LEASE_POLLING.waitUntil(() -> requestDiskSpace(node, fileBytes))) {
+  /** Waits for a lease, and returns false if {@code node} does not answer. */
+  @CanIgnoreReturnValue
+  boolean leaseDiskSpace(String node, long fileBytes) {
+    var hasAnswered = new AtomicBoolean();
+    if (!LEASE_POLLING.waitUntil(
+        () -> {
+          Optional<Boolean> isGranted = requestLease(node, fileBytes);
+          hasAnswered.set(isGranted.isPresent());
+          return isGranted.orElse(true);
+        })) {
       throw new UnavailableException("other files keep leasing the disk space of node " + node);
     }
+    return hasAnswered.get();
   }
 
   /** A node that does not answer cannot object: the group goes on without it. */
   public boolean requestDiskSpace(String node, long fileBytes) {
+    return requestLease(node, fileBytes).orElse(true);
+  }
+
+  /** Returns whether the lease is granted, or empty if {@code node} does not answer. */
+  private Optional<Boolean> requestLease(String node, long fileBytes) {
     var request = LeaseDiskSpaceRequest.newBuilder().setByteCount(fileBytes).build();
     try {
       return findChannel
           .apply(node)
           .map(GroupRestoreGrpc::newBlockingStub)
           .map(stub -> stub.withDeadlineAfter(LEASE_CALL_TIMEOUT))
-          .map(stub -> RpcErrors.call(() -> stub.leaseDiskSpace(request)).getGranted())
-          .orElse(true);
+          .map(stub -> RpcErrors.call(() -> stub.leaseDiskSpace(request)).getGranted());
     } catch (UnavailableException e) {
       logger.debug("Cannot lease disk space on {}: {}", node, e.getMessage());
-      return true;
+      return Optional.empty();
     } catch (TidemarkException e) {
       throw new TidemarkException(
           "cannot store the data on node %s: %s".formatted(node, e.getMessage()), e);

@@ -124,6 +124,11 @@ public final class InMemoryStorage implements Storage {
   }
 
   @Override
+  public void ingestAttachment(Table table, KeyRanges ranges, Path file, int checksum) {
+    throw new UnsupportedOperationException("simulated entries contain their files");
+  }
+
+  @Override
   public void completeIngestion(Table table, KeyRange range) {}
 
   @Override
