@@ -1,16 +1,21 @@
 package io.tidemark.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.grpc.Deadline;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GetTimestampsRequest;
 import io.tidemark.client.routing.PlacementClient;
+import io.tidemark.client.routing.TimestampStream;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.ClientConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,6 +32,9 @@ public final class TimestampClient implements AutoCloseable {
   /** Also the largest number of timestamps that placement issues in one call. */
   private static final int MAX_QUEUED_REQUESTS = 65_536;
 
+  /** A server of release 0.6.0 refuses every stream, and a distant one is too slow for it. */
+  private static final Duration STREAM_RETRY_DELAY = Duration.ofSeconds(10);
+
   /** A timestamp that placement issued after the monotonic time {@code requestNanos}. */
   private record Reading(long timestamp, long requestNanos) {}
 
@@ -37,6 +45,11 @@ public final class TimestampClient implements AutoCloseable {
   private final PeriodicTask sender;
   private volatile boolean closed;
   private volatile @Nullable Reading lastReading;
+
+  // The remaining fields belong to the thread of sender.
+  private @Nullable TimestampStream stream;
+  private Deadline streamRetryTime = Deadlines.createDeadline(Duration.ZERO);
+  private Deadline pauseEnd = Deadlines.createDeadline(Duration.ZERO);
 
   public TimestampClient(PlacementClient placement, ClientConfig config) {
     this.placement = placement;
@@ -93,24 +106,47 @@ public final class TimestampClient implements AutoCloseable {
   public void close() {
     closed = true;
     sender.close();
+    Optional.ofNullable(stream).ifPresent(TimestampStream::close);
     failQueuedRequests();
   }
 
   private void sendBatch() throws InterruptedException {
+    if (requests.isEmpty()) {
+      return;
+    }
+    NANOSECONDS.sleep(pauseEnd.timeRemaining(NANOSECONDS));
     List<CompletableFuture<Long>> batch = drainRequests();
     if (batch.isEmpty()) {
       return;
     }
     try {
-      Deadline deadline = Deadlines.createDeadline(config.operationTimeout());
-      long timestamp = allocateTimestamps(batch.size(), deadline);
+      long timestamp = allocateBatch(batch.size());
       for (CompletableFuture<Long> future : batch) {
         future.complete(timestamp++);
       }
     } catch (RuntimeException e) {
       batch.forEach(future -> future.completeExceptionally(e));
     }
-    Thread.sleep(config.batchInterval());
+    pauseEnd = Deadlines.createDeadline(config.batchInterval());
+  }
+
+  /** Uses the stream while it works. A unary call finds the leader and reports failures. */
+  private long allocateBatch(int count) {
+    if (stream != null) {
+      long requestNanos = System.nanoTime();
+      OptionalLong firstTs = stream.tryAllocateTimestamps(count);
+      if (firstTs.isPresent()) {
+        lastReading = new Reading(firstTs.getAsLong() + count - 1, requestNanos);
+        return firstTs.getAsLong();
+      }
+      stream = null;
+    }
+    long firstTs = allocateTimestamps(count, Deadlines.createDeadline(config.operationTimeout()));
+    if (streamRetryTime.isExpired()) {
+      streamRetryTime = Deadlines.createDeadline(STREAM_RETRY_DELAY);
+      stream = placement.openTimestampStream();
+    }
+    return firstTs;
   }
 
   /** Returns the first of {@code count} consecutive timestamps. */

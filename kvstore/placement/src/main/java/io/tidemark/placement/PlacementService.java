@@ -4,6 +4,7 @@ import static io.tidemark.runtime.rpc.RpcErrors.sendResponse;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.CheckDiskRequest;
@@ -64,13 +65,14 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   @Override
   public void getTimestamps(
       GetTimestampsRequest request, StreamObserver<GetTimestampsResponse> observer) {
-    sendResponse(
-        observer,
-        () -> {
-          long firstTs = termSupplier.get().getOracle().allocateTimestamps(request.getCount());
-          PlacementMetrics.TIMESTAMPS.inc(request.getCount());
-          return GetTimestampsResponse.newBuilder().setFirstTs(firstTs).build();
-        });
+    sendResponse(observer, () -> allocateTimestamps(request));
+  }
+
+  @Override
+  public StreamObserver<GetTimestampsRequest> streamTimestamps(
+      StreamObserver<GetTimestampsResponse> observer) {
+    return new TimestampSession(
+        (ServerCallStreamObserver<GetTimestampsResponse>) observer, this::allocateTimestamps);
   }
 
   @Override
@@ -164,6 +166,12 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
           fleet.overrideGroup(new GroupId(request.getGroup()));
           return fleet.describeFleet();
         });
+  }
+
+  private GetTimestampsResponse allocateTimestamps(GetTimestampsRequest request) {
+    long firstTs = termSupplier.get().getOracle().allocateTimestamps(request.getCount());
+    PlacementMetrics.TIMESTAMPS.inc(request.getCount());
+    return GetTimestampsResponse.newBuilder().setFirstTs(firstTs).build();
   }
 
   private ListRoutesResponse lookUpRoutes(ListRoutesRequest request, int limit) {

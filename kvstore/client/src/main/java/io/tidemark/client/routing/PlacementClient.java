@@ -53,6 +53,11 @@ public final class PlacementClient {
         .collect(Collectors.joining("; ", "no placement server answers (", ")"));
   }
 
+  /** Opens a stream to the server that answered last. Never blocks. */
+  public TimestampStream openTimestampStream() {
+    return new TimestampStream(channels.getChannel(addresses.getPresumedLeader()));
+  }
+
   /** Runs the idempotent {@code rpc}, and retries transient failures until {@code deadline}. */
   public <T> T callLeader(Deadline deadline, Function<PlacementGrpc.PlacementBlockingStub, T> rpc) {
     if (addresses.getAddresses().isEmpty()) {
