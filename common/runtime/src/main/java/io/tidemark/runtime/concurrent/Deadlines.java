@@ -6,6 +6,7 @@ import io.grpc.Deadline;
 import io.tidemark.api.TidemarkException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -25,6 +26,10 @@ public final class Deadlines {
    */
   public static <T> Optional<T> awaitResult(Future<T> future, Deadline deadline) {
     try {
+      if (future instanceof CompletableFuture<T> completable
+          && Thread.currentThread().isVirtual()) {
+        CoarseTimer.awaitCompletion(completable, deadline);
+      }
       return Optional.of(future.get(deadline.timeRemaining(NANOSECONDS), NANOSECONDS));
     } catch (TimeoutException _) {
       future.cancel(/* mayInterruptIfRunning= */ false);

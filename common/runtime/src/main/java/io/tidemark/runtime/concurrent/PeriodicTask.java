@@ -22,6 +22,7 @@ public final class PeriodicTask implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PeriodicTask.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final double FAILURE_LOGS_PER_SECOND = 0.2;
+  private static final Duration ON_DEMAND = Duration.ofNanos(Long.MAX_VALUE);
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FIRST_TICK_NANOS = System.nanoTime();
 
@@ -57,7 +58,7 @@ public final class PeriodicTask implements AutoCloseable {
 
   /** Starts a task that runs immediately, and afterward only on {@link #requestRun}. */
   public static PeriodicTask startOnDemand(String name, Action action) {
-    return start(name, Duration.ofNanos(Long.MAX_VALUE), action);
+    return start(name, ON_DEMAND, action);
   }
 
   /** Makes a run begin after this call, without waiting for the interval. Never blocks. */
@@ -84,15 +85,23 @@ public final class PeriodicTask implements AutoCloseable {
     while (!closed) {
       runAction();
       try {
-        if (!closed
-            && runRequests.tryAcquire(
-                computeDelayNanos(interval, System.nanoTime() - FIRST_TICK_NANOS), NANOSECONDS)) {
+        if (!closed && awaitRunRequest()) {
           runRequests.drainPermits();
         }
       } catch (InterruptedException _) {
         // The loop condition decides: only close() ends the task.
       }
     }
+  }
+
+  /** Returns false at the end of the interval. */
+  private boolean awaitRunRequest() throws InterruptedException {
+    if (interval.equals(ON_DEMAND)) {
+      runRequests.acquire(); // A timed wait would also wake the JDK's timer thread twice.
+      return true;
+    }
+    return runRequests.tryAcquire(
+        computeDelayNanos(interval, System.nanoTime() - FIRST_TICK_NANOS), NANOSECONDS);
   }
 
   static long computeDelayNanos(Duration interval, long elapsedNanos) {
