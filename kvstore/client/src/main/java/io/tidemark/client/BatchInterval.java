@@ -1,7 +1,8 @@
 package io.tidemark.client;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * The time between two messages of a sender. It grows with the number of senders that are busy, so
@@ -13,19 +14,21 @@ final class BatchInterval {
   private static final long MAX_ADAPTIVE_NANOS = Duration.ofMillis(20).toNanos();
 
   private final long minimumNanos;
-  private final AtomicInteger pausedSenderCount = new AtomicInteger();
+  private final Queue<Long> pauseEndTimes =
+      new PriorityQueue<>((first, second) -> Long.signum(first - second));
 
   BatchInterval(Duration minimum) {
     minimumNanos = minimum.toNanos();
   }
 
-  /** Returns the length of a sender's pause in nanoseconds. Call {@link #finishPause} after it. */
-  long startPause() {
-    long adaptiveNanos = pausedSenderCount.incrementAndGet() * NANOS_PER_MESSAGE;
-    return Math.max(minimumNanos, Math.min(adaptiveNanos, MAX_ADAPTIVE_NANOS));
-  }
-
-  void finishPause() {
-    pausedSenderCount.decrementAndGet();
+  /** Starts a sender's pause, and returns the {@link System#nanoTime} at which it ends. */
+  synchronized long startPause(long nowNanos) {
+    while (!pauseEndTimes.isEmpty() && pauseEndTimes.element() - nowNanos <= 0) {
+      pauseEndTimes.remove();
+    }
+    long adaptiveNanos = (pauseEndTimes.size() + 1) * NANOS_PER_MESSAGE;
+    long endNanos = nowNanos + Math.max(minimumNanos, Math.min(adaptiveNanos, MAX_ADAPTIVE_NANOS));
+    pauseEndTimes.add(endNanos);
+    return endNanos;
   }
 }

@@ -234,7 +234,10 @@ final class KvDispatcher implements AutoCloseable {
       Map<NodeAddress, NodeConnection> connections, NodeAddress node) {
     NodeConnection connection =
         connections.computeIfAbsent(
-            node, _ -> new NodeConnection(channels.getChannel(node), batchInterval));
+            node,
+            _ ->
+                new NodeConnection(
+                    channels.getChannel(node), channels.getEventLoop(node), batchInterval));
     if (closed) {
       connection.close();
       throw new ClientClosedException();
@@ -246,6 +249,14 @@ final class KvDispatcher implements AutoCloseable {
     List<KvResult> results = new ArrayList<>(calls.size());
     Deadline firstCheck = Deadlines.createDeadline(config.attemptTimeout());
     try {
+      if (calls.size() > 1) {
+        // The thread then wakes once, and not for each response.
+        var futures = calls.stream().map(Call::result).toArray(CompletableFuture<?>[]::new);
+        var _ =
+            Deadlines.awaitResult(
+                CompletableFuture.allOf(futures).handle((_, _) -> true),
+                deadline.minimum(firstCheck));
+      }
       calls.forEach(call -> results.add(awaitResult(call, firstCheck, deadline)));
     } finally {
       for (int index = 0; index < calls.size(); index++) {

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   private static final int TARGET_BATCH_BYTES = 1 << 20;
 
   private final Runnable readyHandler;
+  private final Consumer<KvResponseBatch> responseListener;
   private final AdmissionQueue admissionQueue;
 
   /** Includes abandoned operations, which still occupy the node until it answers them. */
@@ -48,7 +50,12 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   private volatile @Nullable TidemarkException failure;
 
   /** Starts the call. {@code readyHandler} runs when the call can send again, or has ended. */
-  KvStream(Channel channel, AdmissionQueue admissionQueue, Runnable readyHandler) {
+  KvStream(
+      Channel channel,
+      AdmissionQueue admissionQueue,
+      Runnable readyHandler,
+      Consumer<KvResponseBatch> responseListener) {
+    this.responseListener = responseListener;
     this.admissionQueue = admissionQueue;
     this.readyHandler = readyHandler;
     this.call =
@@ -81,11 +88,15 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
         && System.nanoTime() - responseNanos.getAsLong() < period.toNanos();
   }
 
-  /** Sends as many requests as are in {@code queue} now, if the window and flow control permit. */
-  void sendRequests(RequestQueue queue) {
+  /**
+   * Sends as many requests as are in {@code queue} now, if the window and flow control permit.
+   *
+   * @param sendNanos when this was due, so that the node's schedule also covers the timer's delay
+   */
+  void sendRequests(RequestQueue queue, long sendNanos) {
     int remainingCount = queue.countRequests();
     while (remainingCount > 0 && call.isReady()) {
-      KvRequestBatch batch = buildBatch(queue, remainingCount);
+      KvRequestBatch batch = buildBatch(queue, remainingCount).setSendNanos(sendNanos).build();
       if (batch.getOperationsCount() == 0) {
         break;
       }
@@ -109,6 +120,7 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   @Override
   public void onNext(KvResponseBatch batch) {
     lastResponseNanos = OptionalLong.of(System.nanoTime());
+    responseListener.accept(batch);
     int unansweredCount = countOperationsInProgress();
     boolean hasWaiters = admissionQueue.hasWaiters();
     for (KvResult result : batch.getResultsList()) {
@@ -135,7 +147,7 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
     onError(new UnavailableException("the node ended the stream"));
   }
 
-  private KvRequestBatch buildBatch(RequestQueue queue, int maxCount) {
+  private KvRequestBatch.Builder buildBatch(RequestQueue queue, int maxCount) {
     var batch = KvRequestBatch.newBuilder();
     int byteCount = 0;
     while (batch.getOperationsCount() < maxCount
@@ -155,7 +167,7 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
         byteCount += operation.getSerializedSize();
       }
     }
-    return batch.build();
+    return batch;
   }
 
   private void failResults(TidemarkException cause) {

@@ -1,20 +1,25 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNullElseGet;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.Channel;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResponseBatch;
 import io.tidemark.api.proto.KvResult;
-import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches the operations for one node. An operation is sent immediately if nothing was sent during
- * the last batch interval or if it is urgent, and otherwise with the others at the end of that
- * interval. Thread-safe.
+ * Batches the operations for one node. An urgent operation is sent immediately, and any other at
+ * the time that {@link SendSchedule} chooses. Messages are sent from the channel's event loop, so
+ * they need no other thread. Thread-safe.
  */
 final class NodeConnection implements AutoCloseable {
 
@@ -25,35 +30,48 @@ final class NodeConnection implements AutoCloseable {
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(30);
 
   private final Channel channel;
-  private final BatchDelay batchDelay;
+  private final ScheduledExecutorService eventLoop;
   private final RequestQueue queue = new RequestQueue();
   private final AdmissionQueue admissionQueue = new AdmissionQueue(this::countFreeSlots);
   private final RateLimiter cleanupLimiter = RateLimiter.create(1);
   private final Stopwatch idleTime = Stopwatch.createStarted();
-  private final PeriodicTask sender;
 
-  /** Written only by the thread of {@link #sender}, and after it has ended. */
+  /** Guarded by itself, as are {@link #scheduledSend} and {@link #scheduledNanos}. */
+  private final SendSchedule schedule;
+
+  private @Nullable Future<?> scheduledSend;
+  private long scheduledNanos;
+
+  // The remaining fields are written under the lock of this.
   private volatile @Nullable KvStream currentStream;
+  private @Nullable Future<?> idleCheck;
+  private boolean isClosed;
 
-  NodeConnection(Channel channel, BatchInterval batchInterval) {
+  NodeConnection(Channel channel, ScheduledExecutorService eventLoop, BatchInterval batchInterval) {
     this.channel = channel;
-    this.batchDelay = new BatchDelay(batchInterval);
-    this.sender = PeriodicTask.start("kv-sender", IDLE_INTERVAL, this::sendQueuedRequests);
+    this.eventLoop = eventLoop;
+    this.schedule = new SendSchedule(batchInterval, System.nanoTime());
   }
 
   /** Queues {@code operation} and takes ownership of it. Never blocks. */
   CompletableFuture<KvResult> submitOperation(KvOperation.Builder operation) {
     var result = new CompletableFuture<KvResult>();
     boolean isUrgent = operation.getIsUrgent();
+    boolean isCleanup = operation.hasForgetTransaction();
     if (!queue.offerRequest(new KvStream.Request(operation, result))) {
       result.completeExceptionally(
           new UnavailableException(
               RequestQueue.CAPACITY_PER_KIND + " operations are already queued"));
     }
-    if (isUrgent) {
-      batchDelay.skipDelay();
+    synchronized (schedule) {
+      long nowNanos = System.nanoTime();
+      if (isUrgent) {
+        scheduleSend(nowNanos);
+      } else {
+        scheduleSend(
+            isCleanup ? schedule.scheduleCleanup(nowNanos) : schedule.scheduleOperation(nowNanos));
+      }
     }
-    sender.requestRun();
     return result;
   }
 
@@ -75,14 +93,14 @@ final class NodeConnection implements AutoCloseable {
 
   /** Fails all pending operations. */
   @Override
-  public void close() {
-    sender.close();
+  public synchronized void close() {
+    isClosed = true;
     queue.failRequests(new ClientClosedException());
     KvStream stream = currentStream;
     if (stream != null) {
       stream.cancelCall(new ClientClosedException());
     }
-    currentStream = null;
+    discardStream();
     admissionQueue.admitTransactions();
   }
 
@@ -95,45 +113,90 @@ final class NodeConnection implements AutoCloseable {
     return freeWindowSlots - queue.countRequests();
   }
 
-  private void sendQueuedRequests() throws InterruptedException {
-    batchDelay.startBatch();
+  private void scheduleSend(long sendNanos) {
+    if (scheduledSend != null) {
+      if (sendNanos - scheduledNanos >= 0) {
+        return;
+      }
+      scheduledSend.cancel(/* mayInterruptIfRunning= */ false);
+    }
+    scheduledNanos = sendNanos;
+    scheduledSend =
+        eventLoop.schedule(
+            () -> sendQueuedRequests(sendNanos), sendNanos - System.nanoTime(), NANOSECONDS);
+  }
+
+  private synchronized void sendQueuedRequests(long sendNanos) {
+    synchronized (schedule) {
+      scheduledSend = null;
+      if (queue.countRequests() > 0) {
+        schedule.recordSend(System.nanoTime());
+      }
+    }
+    if (isClosed) {
+      queue.failRequests(new ClientClosedException());
+      return;
+    }
     discardFailedOrIdleStream();
     admissionQueue.admitTransactions();
     if (queue.countRequests() == 0) {
       return;
     }
     idleTime.reset().start();
-    KvStream stream = currentStream;
-    if (stream == null) {
-      stream = new KvStream(channel, admissionQueue, this::resumeSending);
-      currentStream = stream;
-    }
-    stream.sendRequests(queue);
+    requireNonNullElseGet(currentStream, this::openStream).sendRequests(queue, sendNanos);
     if (queue.countRequests() > 0 && cleanupLimiter.tryAcquire()) {
       queue.removeAbandonedRequests();
     }
-    batchDelay.awaitNextBatch();
+  }
+
+  private KvStream openStream() {
+    var stream = new KvStream(channel, admissionQueue, this::resumeSending, this::recordSchedule);
+    currentStream = stream;
+    long intervalNanos = IDLE_INTERVAL.toNanos();
+    idleCheck =
+        eventLoop.scheduleWithFixedDelay(
+            this::discardFailedOrIdleStream, intervalNanos, intervalNanos, NANOSECONDS);
+    return stream;
+  }
+
+  private void recordSchedule(KvResponseBatch batch) {
+    synchronized (schedule) {
+      schedule.recordSchedule(
+          batch.getEntryIntervalNanos(), batch.getEntryNanos(), System.nanoTime());
+    }
   }
 
   private void resumeSending() {
     admissionQueue.admitTransactions();
     KvStream stream = currentStream;
-    if (queue.countRequests() > 0 || stream == null || stream.findFailure().isPresent()) {
-      sender.requestRun();
+    boolean hasFailed = stream == null || stream.findFailure().isPresent();
+    if (queue.countRequests() > 0 || hasFailed) {
+      synchronized (schedule) {
+        if (scheduledSend == null || hasFailed) {
+          scheduleSend(schedule.computeSendNanos(System.nanoTime()));
+        }
+      }
     }
   }
 
-  private void discardFailedOrIdleStream() {
+  private synchronized void discardFailedOrIdleStream() {
     KvStream stream = currentStream;
     if (stream == null) {
       return;
     }
     if (stream.findFailure().isPresent()) {
       queue.failRequests(stream.findFailure().orElseThrow());
-      currentStream = null;
+      discardStream();
     } else if (stream.isIdle() && idleTime.elapsed().compareTo(IDLE_INTERVAL) >= 0) {
       stream.cancelCall(new UnavailableException("the stream was idle"));
-      currentStream = null;
+      discardStream();
+    }
+  }
+
+  private void discardStream() {
+    currentStream = null;
+    if (idleCheck != null) {
+      idleCheck.cancel(/* mayInterruptIfRunning= */ false);
     }
   }
 }

@@ -117,10 +117,10 @@ class NodeLoadTest {
   void batchIntervalGrowsWithTheBusySendersUpToItsLimit() {
     var interval = new BatchInterval(Duration.ofMillis(2));
 
-    long[] pauseNanos = LongStream.range(0, 300).map(_ -> interval.startPause()).toArray();
-    LongStream.range(0, 300).forEach(_ -> interval.finishPause());
+    long[] pauseNanos = LongStream.range(0, 300).map(_ -> interval.startPause(0)).toArray();
+    long laterPauseNanos = interval.startPause(20_000_000) - 20_000_000;
 
-    assertThat(List.of(pauseNanos[19], pauseNanos[99], pauseNanos[299], interval.startPause()))
+    assertThat(List.of(pauseNanos[19], pauseNanos[99], pauseNanos[299], laterPauseNanos))
         .containsExactly(2_000_000L, 10_000_000L, 20_000_000L, 2_000_000L);
   }
 
@@ -162,7 +162,7 @@ class NodeLoadTest {
       await()
           .during(Duration.ofMillis(500))
           .atMost(TIMEOUT)
-          .until(() -> committer.getState() == Thread.State.TIMED_WAITING);
+          .until(() -> committer.getState() == Thread.State.WAITING);
       long waitingTs = client.fetchTimestamp();
 
       isSaturated.complete(null);

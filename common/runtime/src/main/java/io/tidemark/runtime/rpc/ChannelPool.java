@@ -15,6 +15,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.NameResolverRegistry;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,8 @@ public final class ChannelPool implements AutoCloseable {
 
   /** The links whose paths are never tested or replaced. */
   private final Map<String, Link> sessionLinks = new ConcurrentHashMap<>();
+
+  private final Map<String, EventLoop> eventLoops = new ConcurrentHashMap<>();
 
   /** The links whose paths are being tested. */
   private final Set<Link> checkedLinks = ConcurrentHashMap.newKeySet();
@@ -132,6 +136,18 @@ public final class ChannelPool implements AutoCloseable {
   Optional<Channel> findDirectChannel(String address) {
     Link link = getLink(address);
     return link.findRelayAddress().isEmpty() ? Optional.of(link) : Optional.empty();
+  }
+
+  /**
+   * Returns the thread of the direct connection to {@code node}. A message that is sent from it
+   * needs no thread switch. Its tasks must never block.
+   */
+  public ScheduledExecutorService getEventLoop(NodeAddress node) {
+    return assignEventLoop(node.getAddress());
+  }
+
+  private EventLoop assignEventLoop(String address) {
+    return eventLoops.computeIfAbsent(address, _ -> Transport.CHANNEL_EVENT_LOOPS.next());
   }
 
   private Channel addIdentity(Link link, @Nullable String recipient) {
@@ -240,7 +256,7 @@ public final class ChannelPool implements AutoCloseable {
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(target.getHost(), target.getPort(), credentials)
             .channelType(NioSocketChannel.class)
-            .eventLoopGroup(Transport.CHANNEL_EVENT_LOOPS)
+            .eventLoopGroup(assignEventLoop(address))
             .executor(Transport.VIRTUAL_THREADS)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)

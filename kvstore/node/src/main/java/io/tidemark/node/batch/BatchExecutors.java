@@ -18,6 +18,13 @@ public final class BatchExecutors implements AutoCloseable {
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("batch-completion-", 0).daemon().factory());
 
+  private final long startNanos = System.nanoTime();
+
+  /** Returns the origin of every group's {@link EntrySchedule}, so a client needs only one. */
+  long getStartNanos() {
+    return startNanos;
+  }
+
   ScheduledExecutorService getProposer() {
     return proposer;
   }

@@ -100,6 +100,7 @@ public final class CommandBatcher implements AutoCloseable {
   private final Multiset<ProposalPriority> queuedPriorities =
       EnumMultiset.create(ProposalPriority.class);
   private long outstandingBytes;
+  private long lastEntryBytes;
   private final Queue<Entry> entriesInFlight = new ArrayDeque<>();
   private @Nullable Future<?> scheduledProposal;
   private ProposalPriority scheduledPriority = ProposalPriority.IMMEDIATE;
@@ -121,7 +122,7 @@ public final class CommandBatcher implements AutoCloseable {
     deferralNanos = Math.min(interval.toNanos() * INTERVALS_PER_DEFERRAL, MAX_DEFERRAL.toNanos());
     proposer = executors.getProposer();
     completionExecutor = executors.createCompletionExecutor();
-    pacer = new EntryPacer(interval, System.nanoTime());
+    pacer = new EntryPacer(interval, executors.getStartNanos());
   }
 
   /**
@@ -143,6 +144,16 @@ public final class CommandBatcher implements AutoCloseable {
    */
   public Executor getCompletionExecutor() {
     return completionExecutor;
+  }
+
+  /**
+   * Returns the times of the next entries while commands wait for them. Bulk writes have none,
+   * because a full entry does not wait.
+   */
+  public synchronized Optional<EntrySchedule> findSchedule() {
+    return lastEntryBytes < MIN_BULK_BYTES
+        ? pacer.findSchedule(System.nanoTime())
+        : Optional.empty();
   }
 
   public synchronized EntriesInFlight describeEntriesInFlight() {
@@ -270,6 +281,7 @@ public final class CommandBatcher implements AutoCloseable {
       queuedPriorities.remove(submission.priority());
     } while (!queue.isEmpty() && entryBytes + queue.element().byteCount() <= TARGET_ENTRY_BYTES);
     queuedBytes -= entryBytes;
+    lastEntryBytes = entryBytes;
     var entry = new Entry(System.nanoTime(), entryBytes, submissions);
     entriesInFlight.add(entry);
     pacer.recordEntry(entry.startNanos());

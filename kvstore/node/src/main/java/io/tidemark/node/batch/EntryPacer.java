@@ -1,10 +1,13 @@
 package io.tidemark.node.batch;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * A token bucket that allows one Raft entry per interval. A busy group keeps the bucket empty, so
  * its commands share entries; a lightly loaded group has tokens, and proposes without delay.
+ *
+ * <p>Tokens arrive at fixed times, so that clients can send their commands just before them.
  *
  * <p>Clients that each wait for their last answer cannot fill an entry, so a delay only slows them
  * down. The bucket is therefore refilled after a series of delays that gathered no commands.
@@ -28,15 +31,23 @@ final class EntryPacer {
   private boolean hasEarlyCommand;
   private boolean hasLateCommand;
 
-  EntryPacer(Duration interval, long nowNanos) {
+  /** Tokens arrive at whole intervals from {@code originNanos}, which is not in the future. */
+  EntryPacer(Duration interval, long originNanos) {
     intervalNanos = interval.toNanos();
     burstNanos = (BURST_ENTRY_COUNT - 1) * intervalNanos;
-    nextEntryNanos = nowNanos - burstNanos;
+    nextEntryNanos = originNanos - burstNanos;
   }
 
   /** Returns the time until the next entry is due, which is at most one interval. */
   long getDelayNanos(long nowNanos) {
     return Math.max(0, nextEntryNanos - nowNanos);
+  }
+
+  /** Returns the schedule, if commands wait for it and those waits gather more commands. */
+  Optional<EntrySchedule> findSchedule(long nowNanos) {
+    return getDelayNanos(nowNanos) > 0 && idleDelayCount < IDLE_DELAYS_BEFORE_REFILL
+        ? Optional.of(new EntrySchedule(nextEntryNanos, intervalNanos))
+        : Optional.empty();
   }
 
   /** Records the arrival of a command that waits for the next entry. */
@@ -46,7 +57,7 @@ final class EntryPacer {
     hasLateCommand |= !isEarly;
   }
 
-  /** Takes a token. An entry that was proposed before it was due restarts the interval. */
+  /** Takes a token. An entry that was proposed before it was due takes none. */
   void recordEntry(long nowNanos) {
     boolean isDelayIdle = hasEarlyCommand && !hasLateCommand;
     if (hasEarlyCommand) {
@@ -54,10 +65,14 @@ final class EntryPacer {
     }
     hasEarlyCommand = false;
     hasLateCommand = false;
+    if (intervalNanos == 0) {
+      return;
+    }
+    long lastTokenNanos = nowNanos - Math.floorMod(nowNanos - nextEntryNanos, intervalNanos);
     long creditNanos =
         isDelayIdle && idleDelayCount == IDLE_DELAYS_BEFORE_REFILL
             ? burstNanos
-            : Math.clamp(nowNanos - nextEntryNanos, 0, burstNanos);
-    nextEntryNanos = nowNanos - creditNanos + intervalNanos;
+            : Math.clamp(lastTokenNanos - nextEntryNanos, 0, burstNanos);
+    nextEntryNanos = lastTokenNanos - creditNanos + intervalNanos;
   }
 }

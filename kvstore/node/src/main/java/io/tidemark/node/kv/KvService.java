@@ -29,6 +29,7 @@ public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable 
     return new StreamObserver<>() {
       @Override
       public void onNext(KvRequestBatch batch) {
+        session.recordSendTime(batch.getSendNanos());
         session.recordRequests(batch.getOperationsCount());
         validator.submitOperations(batch.getOperationsList(), session);
       }

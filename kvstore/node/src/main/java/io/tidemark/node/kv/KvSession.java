@@ -4,7 +4,9 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.tidemark.api.proto.KvResponseBatch;
 import io.tidemark.api.proto.KvResult;
+import io.tidemark.node.batch.EntrySchedule;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -44,6 +46,10 @@ final class KvSession {
   private boolean isReceiving;
   private boolean hasFinishedRequests;
   private boolean isClosed;
+  private Optional<EntrySchedule> schedule = Optional.empty();
+
+  /** The client's clock when it sent its last message, minus this node's when that arrived. */
+  private long clockOffsetNanos;
 
   /** {@code totalUnsentBytes} is shared by the sessions of a node. */
   KvSession(ServerCallStreamObserver<KvResponseBatch> call, AtomicLong totalUnsentBytes) {
@@ -68,6 +74,16 @@ final class KvSession {
     updateCall();
   }
 
+  /** Records the {@code send_nanos} of a message that has just arrived. */
+  synchronized void recordSendTime(long sendNanos) {
+    clockOffsetNanos = sendNanos - System.nanoTime();
+  }
+
+  /** Sets the schedule that later responses report. */
+  synchronized void setSchedule(Optional<EntrySchedule> schedule) {
+    this.schedule = schedule;
+  }
+
   /** Buffers {@code results} until {@link #flushResults}, or until a message is full. */
   synchronized void addResults(List<KvResult> results) {
     results.forEach(this::addResult);
@@ -89,6 +105,11 @@ final class KvSession {
       return;
     }
     if (!isClosed) {
+      schedule.ifPresent(
+          entries ->
+              response
+                  .setEntryIntervalNanos(entries.intervalNanos())
+                  .setEntryNanos(entries.entryNanos() + clockOffsetNanos));
       call.onNext(response.build());
       setUnsentBytes(bytesSinceReady + responseBytes);
     }

@@ -171,6 +171,7 @@ final class OperationDispatcher implements AutoCloseable {
               group
                   .getConcurrencyLimit()
                   .finishOperations(operations.size(), startNanos, System.nanoTime());
+              session.setSchedule(group.getBatcher().findSchedule());
               // The flush runs after the entry's other completions: one message per entry.
               executor.execute(session::flushResults);
               if (failure == null) {

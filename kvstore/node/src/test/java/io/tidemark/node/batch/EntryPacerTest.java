@@ -32,7 +32,25 @@ class EntryPacerTest {
       pacer.recordEntry(10);
     }
 
-    assertThat(pacer.getDelayNanos(10)).isEqualTo(100);
+    assertThat(pacer.getDelayNanos(10)).isEqualTo(90);
+  }
+
+  @Test
+  void keepsItsScheduleThroughEarlyAndLateEntriesAndIdleTime() {
+    for (long nowNanos : new long[] {0, 37, 160, 199, 12_345}) {
+      countImmediateEntries(nowNanos);
+      pacer.recordEntry(nowNanos);
+
+      assertThat(pacer.findSchedule(nowNanos))
+          .hasValue(new EntrySchedule(nowNanos / 100 * 100 + 100, 100));
+    }
+  }
+
+  @Test
+  void hasNoScheduleWhileItHasTokens() {
+    pacer.recordEntry(0);
+
+    assertThat(pacer.findSchedule(0)).isEmpty();
   }
 
   @Test
@@ -47,6 +65,8 @@ class EntryPacerTest {
     }
 
     assertThat(nowNanos / 1000).isLessThan(2 * roundTripNanos);
+    countImmediateEntries(nowNanos);
+    assertThat(pacer.findSchedule(nowNanos)).isEmpty();
   }
 
   @ParameterizedTest
