@@ -50,6 +50,10 @@ public final class PackedKeys {
             key.getBytes(), 0, key.size(), bytes, offsets[index], offsets[index + 1]);
   }
 
+  boolean isEmptyKey(int index) {
+    return offsets[index] == offsets[index + 1];
+  }
+
   boolean hasEqualKey(int index, PackedKeys other, int otherIndex) {
     return Arrays.equals(
         bytes,

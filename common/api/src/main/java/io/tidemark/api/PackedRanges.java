@@ -56,7 +56,10 @@ final class PackedRanges extends AbstractList<KeyRange> implements RandomAccess 
         lowIndex = middleIndex + 1;
       }
     }
-    return lowIndex > 0 && get(lowIndex - 1).contains(key);
+    int endIndex = 2 * lowIndex - 1;
+    return lowIndex > 0
+        && (bounds.compareKey(key, endIndex) < 0
+            || (bounds.isEmptyKey(endIndex) && !key.isMaximum()));
   }
 
   long countHeapBytes() {

@@ -38,7 +38,7 @@ final class LogSegment implements Closeable {
   private static final int ATTACHMENT_VERSION = 2;
 
   private static final int HEADER_BYTES = 8;
-  private static final int READ_BUFFER_BYTES = 64 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
 
   private final Path path;
   private final long firstIndex;
@@ -66,7 +66,7 @@ final class LogSegment implements Closeable {
     this.firstIndex = parseFirstIndex(path);
     this.file = new RandomAccessFile(path.toFile(), "rw");
     this.fileOutput = new FileOutputStream(path.toFile(), /* append= */ true);
-    this.output = new BufferedOutputStream(fileOutput);
+    this.output = new BufferedOutputStream(fileOutput, BUFFER_BYTES);
   }
 
   static LogSegment createSegment(Path directory, long firstIndex, AttachmentFiles attachments)
@@ -185,7 +185,7 @@ final class LogSegment implements Closeable {
     long fileBytes = file.length();
     try (var input =
         new DataInputStream(
-            new BufferedInputStream(new FileInputStream(path.toFile()), READ_BUFFER_BYTES))) {
+            new BufferedInputStream(new FileInputStream(path.toFile()), BUFFER_BYTES))) {
       hasHeader = fileBytes >= HEADER_BYTES && input.readInt() == MAGIC;
       if (hasHeader) {
         checkVersion(input.readInt());
