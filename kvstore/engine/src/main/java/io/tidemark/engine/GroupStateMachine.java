@@ -62,6 +62,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -80,6 +81,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupStateMachine implements AutoCloseable {
   private static final String TABLES_DIRECTORY = "tables";
+  private static final Set<Table> ALL_TABLES = Set.of(Table.values());
 
   private final GroupId group;
   private final Storage storage;
@@ -226,7 +228,9 @@ public final class GroupStateMachine implements AutoCloseable {
 
   /** Implements {@link ChangeFeed#readChanges}. */
   public ChangeBatch readChanges(OffsetRange offsets, int maxBytes) {
-    return readInBulk(state -> state.changelog.prepareRead(offsets, maxBytes));
+    return prepareBulkRead(
+            Set.of(Table.CHANGELOG), state -> state.changelog.prepareRead(offsets, maxBytes))
+        .get();
   }
 
   /** Implements {@link ChangeFeed#estimateBacklogBytes}. */
@@ -398,6 +402,7 @@ public final class GroupStateMachine implements AutoCloseable {
    */
   public Supplier<RowDigest> prepareDigest(ComputeDigest command) {
     return prepareBulkRead(
+        ALL_TABLES,
         state -> {
           storage.completeIngestion();
           GroupStatus status = state.getStatus();
@@ -452,7 +457,6 @@ public final class GroupStateMachine implements AutoCloseable {
     try {
       GroupState state = takeState();
       update.accept(state);
-      storage.commitWrites();
       currentState = state;
     } catch (UncheckedIOException e) {
       throw recordIfDamaged(e);
@@ -473,12 +477,13 @@ public final class GroupStateMachine implements AutoCloseable {
   }
 
   private <T> T readInBulk(Function<GroupState, PreparedRead<T>> preparer) {
-    return prepareBulkRead(preparer).get();
+    return prepareBulkRead(ALL_TABLES, preparer).get();
   }
 
-  private <T> Supplier<T> prepareBulkRead(Function<GroupState, PreparedRead<T>> preparer) {
+  private <T> Supplier<T> prepareBulkRead(
+      Set<Table> tables, Function<GroupState, PreparedRead<T>> preparer) {
     Map.Entry<PreparedRead<T>, StorageReadView> prepared =
-        readState(state -> Map.entry(preparer.apply(state), storage.openSnapshot()));
+        readState(state -> Map.entry(preparer.apply(state), storage.openSnapshot(tables)));
     return () -> {
       try (StorageReadView snapshot = prepared.getValue()) {
         return prepared.getKey().readFrom(snapshot);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.MapMaker;
 import io.tidemark.engine.storage.RocksStorage;
+import io.tidemark.engine.storage.RowCache;
 import io.tidemark.engine.storage.SstFileBuilder;
 import io.tidemark.engine.storage.Storage;
 import io.tidemark.engine.storage.Table;
@@ -48,6 +49,7 @@ public final class StoreResources implements AutoCloseable {
 
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter bloomFilter = new BloomFilter(SstFileBuilder.BLOOM_BITS_PER_KEY);
+  private final RowCache latestRows;
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors;
   private final Set<RocksStorage> storages =
@@ -61,6 +63,7 @@ public final class StoreResources implements AutoCloseable {
             /* numShardBits= */ 2,
             /* strictCapacityLimit= */ false,
             INDEX_AND_FILTER_CACHE_RATIO);
+    latestRows = new RowCache(Math.min(blockCacheBytes / 8, Runtime.getRuntime().maxMemory() / 32));
     memtableCharges = new LRUCache(writeBufferBytes);
     writeBufferManager = new WriteBufferManager(writeBufferBytes, memtableCharges);
     databaseOptions =
@@ -87,7 +90,7 @@ public final class StoreResources implements AutoCloseable {
   }
 
   Storage createStorage(Path directory) throws IOException {
-    var storage = new RocksStorage(directory, databaseOptions, descriptors);
+    var storage = new RocksStorage(directory, databaseOptions, descriptors, latestRows);
     storages.add(storage);
     return storage;
   }

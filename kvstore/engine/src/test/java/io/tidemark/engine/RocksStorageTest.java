@@ -52,7 +52,6 @@ class RocksStorageTest {
   void blockCacheStaysWithinItsOwnBudget() {
     List<Key> keys = IntStream.range(0, 24_000).mapToObj(index -> Key.ofUtf8("k" + index)).toList();
     keys.forEach(key -> storage.putRow(Table.LATEST, key, new byte[1000]));
-    storage.commitWrites();
     assertThat(resources.measureMemoryUsage().memtableBytes()).isBetween(1L << 20, 64L << 20);
     flushWrites();
 
@@ -195,7 +194,6 @@ class RocksStorageTest {
     String queuedKey = queueLastOfFiles(100);
     Path checkpoint = directory.resolve("checkpoint");
     storage.putRow(Table.LATEST, Key.ofUtf8("earlier"), VALUE);
-    storage.commitWrites();
 
     Runnable saveTask = storage.startCheckpoint(checkpoint);
     storage.discardRange(Table.LATEST, KeyRange.ALL);
@@ -294,14 +292,12 @@ class RocksStorageTest {
 
   private Path saveCheckpointWithRow() throws IOException {
     storage.putRow(Table.LATEST, Key.ofUtf8("a"), VALUE);
-    storage.commitWrites();
     Path checkpoint = directory.resolve("checkpoint");
     storage.startCheckpoint(checkpoint).run();
     return checkpoint;
   }
 
   private void flushWrites() {
-    storage.commitWrites();
     storage.flushMemtables();
   }
 

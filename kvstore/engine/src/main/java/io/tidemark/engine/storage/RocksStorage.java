@@ -1,5 +1,6 @@
 package io.tidemark.engine.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.tidemark.engine.storage.RocksCalls.getEndBytes;
 import static io.tidemark.engine.storage.RocksCalls.runUnchecked;
 import static io.tidemark.engine.storage.RocksCalls.toUnchecked;
@@ -8,7 +9,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,8 +42,6 @@ import org.rocksdb.WriteOptions;
 
 /** One RocksDB database without a write-ahead log: the Raft log already is one. */
 public final class RocksStorage implements Storage {
-  private static final int MAX_BATCH_BYTES = 4 << 20;
-
   /** Every range tombstone slows reads down until it is compacted, so small ranges get none. */
   private static final int MAX_POINT_DELETES = 256;
 
@@ -54,9 +51,7 @@ public final class RocksStorage implements Storage {
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ManualCompactor compactor = new ManualCompactor();
-  private final WriteBatch batch = new WriteBatch();
-  private Set<Key> batchKeys = new HashSet<>();
-  private long batchBytes;
+  private final RowCache latestRows;
   private long acceptedFileCount;
 
   /**
@@ -67,49 +62,64 @@ public final class RocksStorage implements Storage {
 
   private RocksDB database;
   private Map<Table, IngestionQueue> ingestionQueues;
+  private Map<Table, RowBuffer> rowBuffers;
+  private long cacheNamespace;
 
   /**
    * Creates an empty database, and deletes whatever {@code directory} held.
    *
    * @param descriptors one for each {@link Table}, in the same order
    */
-  public RocksStorage(Path directory, DBOptions options, List<ColumnFamilyDescriptor> descriptors)
+  public RocksStorage(
+      Path directory,
+      DBOptions options,
+      List<ColumnFamilyDescriptor> descriptors,
+      RowCache latestRows)
       throws IOException {
     this.directory = directory;
     this.options = options;
     this.descriptors = descriptors;
+    this.latestRows = latestRows;
     clearDirectory();
     database = openDatabase();
     ingestionQueues = createIngestionQueues();
+    rowBuffers = createRowBuffers();
+    discardCachedRows(Table.LATEST);
   }
 
   @Override
   public byte @Nullable [] findValue(Table table, Key key) {
-    if (batchKeys.contains(key)) {
-      commitWrites();
+    prepareAccess(table, key, key);
+    if (table != Table.LATEST) {
+      return getRowBuffer(table).findValue(key);
     }
-    try {
-      return database.get(prepareAccess(table, key, key), key.getBytes());
-    } catch (RocksDBException exception) {
-      throw toUnchecked(exception);
+    byte[] value = latestRows.findValue(cacheNamespace, key);
+    if (value == null) {
+      value = getRowBuffer(table).findValue(key);
+      if (value != null) {
+        latestRows.updateRow(cacheNamespace, key, value);
+      }
     }
+    return value;
   }
 
   @Override
   public RowIterator openIterator(Table table, List<KeyRange> ranges) {
-    commitWrites();
+    getRowBuffer(table).writeRows();
     ranges.forEach(range -> prepareAccess(table, range.startKey(), range.endKey()));
     return new RocksRowIterator(database, getColumnFamily(table), null, ranges);
   }
 
   @Override
-  public StorageReadView openSnapshot() {
+  public StorageReadView openSnapshot(Set<Table> tables) {
     checkOpen();
+    tables.forEach(table -> getRowBuffer(table).writeRows());
     Snapshot snapshot = database.getSnapshot();
     lifecycleLock.readLock().lock();
     return new StorageReadView() {
       @Override
       public RowIterator openIterator(Table table, List<KeyRange> ranges) {
+        checkArgument(tables.contains(table), "the snapshot has only the tables %s", tables);
         return new RocksRowIterator(database, getColumnFamily(table), snapshot, ranges);
       }
 
@@ -123,6 +133,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public long estimateBytes(Table table, KeyRange range) {
+    getRowBuffer(table).writeRows();
     try (var start = new Slice(range.startKey().getBytes());
         var end = new Slice(getEndBytes(range))) {
       return database
@@ -136,14 +147,12 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void putRow(Table table, Key key, byte[] value) {
-    runUnchecked(() -> batch.put(prepareAccess(table, key, key), key.getBytes(), value));
-    recordWrite(key, value.length);
+    updateRow(table, key, value);
   }
 
   @Override
   public void deleteRow(Table table, Key key) {
-    runUnchecked(() -> batch.delete(prepareAccess(table, key, key), key.getBytes()));
-    recordWrite(key, 0);
+    updateRow(table, key, null);
   }
 
   @Override
@@ -158,17 +167,13 @@ public final class RocksStorage implements Storage {
       keys.forEach(key -> deleteRow(table, key));
       return;
     }
-    for (KeyRange range : ranges) {
-      byte[] start = range.startKey().getBytes();
-      runUnchecked(() -> batch.deleteRange(getColumnFamily(table), start, getEndBytes(range)));
-    }
-    writeBatch();
-  }
-
-  @Override
-  public void commitWrites() {
-    if (!batchKeys.isEmpty()) {
-      writeBatch();
+    discardCachedRows(table);
+    try (var batch = new WriteBatch()) {
+      for (KeyRange range : ranges) {
+        byte[] start = range.startKey().getBytes();
+        runUnchecked(() -> batch.deleteRange(getColumnFamily(table), start, getEndBytes(range)));
+      }
+      runUnchecked(() -> database.write(writeOptions, batch));
     }
   }
 
@@ -201,7 +206,8 @@ public final class RocksStorage implements Storage {
 
   private void queueFile(Table table, KeyRanges ranges, Function<Path, ExternalSstFile> creator) {
     checkOpen();
-    commitWrites();
+    getRowBuffer(table).writeRows();
+    discardCachedRows(table);
     // The next file replaces a rejected one.
     Path path = directory.resolve("ingest-" + acceptedFileCount + ".tmp");
     getIngestionQueue(table).addFile(creator.apply(path).verifyFile(ranges));
@@ -230,11 +236,15 @@ public final class RocksStorage implements Storage {
   public void compactRange(Table table, KeyRange range) {
     byte[] start = range.startKey().getBytes();
     runWhileOpen(
-        () -> compactor.compactRange(database, getColumnFamily(table), start, getEndBytes(range)));
+        () -> {
+          getRowBuffer(table).writeRows();
+          compactor.compactRange(database, getColumnFamily(table), start, getEndBytes(range));
+        });
   }
 
   @Override
   public void flushMemtables() {
+    writeBufferedRows();
     completeIngestion();
     try (var flushOptions = new FlushOptions().setWaitForFlush(true)) {
       runWhileOpen(() -> database.flush(flushOptions, columnFamilies));
@@ -243,6 +253,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public Runnable startCheckpoint(Path checkpointDirectory) {
+    writeBufferedRows();
     completeIngestion();
     RocksDB.LiveFiles files = RocksFiles.retainLiveFiles(database);
     return () ->
@@ -260,6 +271,8 @@ public final class RocksStorage implements Storage {
       RocksFiles.copyCheckpoint(checkpointDirectory, directory);
       database = openDatabase();
       ingestionQueues = createIngestionQueues();
+      rowBuffers = createRowBuffers();
+      discardCachedRows(Table.LATEST);
       RocksFiles.checkFileSizes(database);
     } finally {
       lifecycleLock.writeLock().unlock();
@@ -273,7 +286,6 @@ public final class RocksStorage implements Storage {
     try {
       closeDatabase();
       compactor.close();
-      batch.close();
       writeOptions.close();
     } finally {
       lifecycleLock.writeLock().unlock();
@@ -294,19 +306,34 @@ public final class RocksStorage implements Storage {
     }
   }
 
-  private void recordWrite(Key key, int valueBytes) {
-    batchKeys.add(key);
-    batchBytes += key.size() + valueBytes;
-    if (batchBytes >= MAX_BATCH_BYTES) {
-      writeBatch();
+  private void updateRow(Table table, Key key, byte @Nullable [] value) {
+    prepareAccess(table, key, key);
+    getRowBuffer(table).updateRow(key, value);
+    if (table == Table.LATEST) {
+      latestRows.updateRow(cacheNamespace, key, value);
     }
   }
 
-  private void writeBatch() {
-    runUnchecked(() -> database.write(writeOptions, batch));
-    batch.clear();
-    batchKeys = HashSet.newHashSet(batchKeys.size());
-    batchBytes = 0;
+  private void writeBufferedRows() {
+    runWhileOpen(() -> rowBuffers.values().forEach(RowBuffer::writeRows));
+  }
+
+  private void discardCachedRows(Table table) {
+    if (table == Table.LATEST) {
+      cacheNamespace = latestRows.createNamespace();
+    }
+  }
+
+  private RowBuffer getRowBuffer(Table table) {
+    checkOpen();
+    return requireNonNull(rowBuffers.get(table));
+  }
+
+  private Map<Table, RowBuffer> createRowBuffers() {
+    return Maps.immutableEnumMap(
+        Maps.toMap(
+            List.of(Table.values()),
+            table -> new RowBuffer(database, getColumnFamily(table), writeOptions)));
   }
 
   private void runWhileOpen(RocksCalls.Call call) {
@@ -326,12 +353,10 @@ public final class RocksStorage implements Storage {
     }
   }
 
-  /** Returns the column family of {@code table}, once it has the ingested rows of these keys. */
-  @CanIgnoreReturnValue
-  private ColumnFamilyHandle prepareAccess(Table table, Key firstKey, Key lastKey) {
-    ColumnFamilyHandle columnFamily = getColumnFamily(table);
+  /** Ensures that the column family of {@code table} has the ingested rows of these keys. */
+  private void prepareAccess(Table table, Key firstKey, Key lastKey) {
+    checkOpen();
     getIngestionQueue(table).ingestIfOverlapping(firstKey, lastKey);
-    return columnFamily;
   }
 
   private IngestionQueue getIngestionQueue(Table table) {

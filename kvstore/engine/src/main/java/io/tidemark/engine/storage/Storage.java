@@ -11,32 +11,36 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of one replica. Nothing is durable except checkpoints. An I/O failure throws {@link
  * UncheckedIOException}.
  *
- * <p>Reads may run concurrently. The caller excludes all other calls during a write, and calls
- * {@link #commitWrites} before it admits them again. Reads always see earlier writes. Methods that
- * are documented as thread-safe, and open snapshots, need no such exclusion.
+ * <p>Reads may run concurrently. The caller excludes all other calls during a write. Reads always
+ * see earlier writes. Methods that are documented as thread-safe, and open snapshots, need no such
+ * exclusion.
  */
 public interface Storage extends StorageReader, AutoCloseable {
   byte @Nullable [] findValue(Table table, Key key);
 
-  StorageReadView openSnapshot();
+  default StorageReadView openSnapshot() {
+    return openSnapshot(Set.of(Table.values()));
+  }
+
+  /** Opens a snapshot that can read only {@code tables}. The others keep buffering their writes. */
+  StorageReadView openSnapshot(Set<Table> tables);
 
   long estimateBytes(Table table, KeyRange range);
 
+  /** The caller must not modify {@code value} afterward. */
   void putRow(Table table, Key key, byte[] value);
 
   void deleteRow(Table table, Key key);
 
   /** Deletes the rows in {@code ranges}, which are sorted and disjoint. */
   void deleteRanges(Table table, List<KeyRange> ranges);
-
-  /** Ends a batch of writes. */
-  void commitWrites();
 
   /** Returns a file for {@link #ingestFile}. {@code rows} is sorted and not empty. Thread-safe. */
   ByteString createFile(List<Map.Entry<Key, byte[]>> rows);

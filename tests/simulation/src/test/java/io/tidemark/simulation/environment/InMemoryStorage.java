@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -68,7 +69,7 @@ public final class InMemoryStorage implements Storage {
 
   /** Returns a live view, which is enough: a single thread cannot write during a read. */
   @Override
-  public StorageReadView openSnapshot() {
+  public StorageReadView openSnapshot(Set<Table> readableTables) {
     return new StorageReadView() {
       @Override
       public RowIterator openIterator(Table table, List<KeyRange> ranges) {
@@ -153,9 +154,6 @@ public final class InMemoryStorage implements Storage {
       }
     }
   }
-
-  @Override
-  public void commitWrites() {}
 
   @Override
   public void flushMemtables() {}
