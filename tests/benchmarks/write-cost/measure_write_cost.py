@@ -30,6 +30,7 @@ Counters = Counter[tuple[str, ...]]
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--program", type=Path, default=SCRIPT_DIRECTORY.parents[2] / "bin/tidemark", help="bin/tidemark of a checkout or a distribution")
+    parser.add_argument("--client-program", type=Path, help="another release for the clients")
     parser.add_argument("--clients", type=int, default=36, help="independent clients, all in one JVM")
     parser.add_argument("--rate", type=int, default=4000, help="writes per second of all clients")
     parser.add_argument("--client-interval", default="20ms", help="client.batch_interval; a client of 300 nodes reaches 20ms")
@@ -61,7 +62,7 @@ def start_cluster(arguments: argparse.Namespace, directory: Path) -> Any:
 
 
 def start_clients(arguments: argparse.Namespace, java: Path) -> subprocess.Popen[str]:
-    root_directory = arguments.program.resolve().parents[1]
+    root_directory = (arguments.client_program or arguments.program).resolve().parents[1]
     is_checkout = (root_directory / "pom.xml").exists()
     library_directory = root_directory / ("tools/cli/target/lib" if is_checkout else "lib")
     command = [
