@@ -12,6 +12,7 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.proto.ReleaseKeyRequest;
 import io.tidemark.client.routing.RouteCache;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -50,6 +51,8 @@ final class KvDispatcher implements AutoCloseable {
   /** After this time an unchanged route is tried again, because its region may have returned. */
   private static final Duration ROUTE_CHANGE_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final GroupId PROBE_GROUP = new GroupId(Integer.MAX_VALUE);
+
   private final RouteCache routes;
   private final ChannelPool channels;
   private final ClientConfig config;
@@ -62,6 +65,7 @@ final class KvDispatcher implements AutoCloseable {
       new ConcurrentHashMap<>();
 
   private final LateReads lateReads = new LateReads();
+  private final SilentNodes silentNodes = new SilentNodes(this::sendProbe);
   private volatile boolean closed;
 
   KvDispatcher(
@@ -297,6 +301,7 @@ final class KvDispatcher implements AutoCloseable {
         if (!hasNodeAnswered(call)) {
           // A silent node frees no slot, and its waiters must look for another leader too.
           call.connection().getAdmissionQueue().admitAllTransactions();
+          silentNodes.recordSilence(call.node());
           return createErrorResult(call, KvError.Code.UNAVAILABLE, "no response");
         }
         if (deadline.isExpired()) {
@@ -306,6 +311,19 @@ final class KvDispatcher implements AutoCloseable {
     } catch (UnavailableException e) {
       return createErrorResult(call, KvError.Code.UNAVAILABLE, e.getMessage());
     }
+  }
+
+  /** A node refuses an operation of a group that it does not have, without any work. */
+  private Future<KvResult> sendProbe(NodeAddress node) {
+    return getConnection(connectionsByNode, node).submitOperation(createProbe(PROBE_GROUP));
+  }
+
+  /** Returns an operation that changes nothing, and that only the group's leader accepts. */
+  private static KvOperation.Builder createProbe(GroupId group) {
+    return KvOperation.newBuilder()
+        .setGroup(group.value())
+        .setReservationId(Long.MAX_VALUE)
+        .setReleaseKey(ReleaseKeyRequest.getDefaultInstance());
   }
 
   /** The answers to other operations also count for a heartbeat, but not the reverse. */
@@ -365,7 +383,8 @@ final class KvDispatcher implements AutoCloseable {
           routes.reportLeaderFailure(
               call.group(),
               call.node(),
-              error.hasLeaderNode() ? Optional.of(error.getLeaderNode()) : Optional.empty());
+              error.hasLeaderNode() ? Optional.of(error.getLeaderNode()) : Optional.empty(),
+              silentNodes::isSilent);
       case LOCKED, OVERLOADED, WRONG_GROUP -> {}
       case WRITE_CONFLICT ->
           throw new TransactionConflictException(

@@ -12,6 +12,7 @@ import io.tidemark.api.proto.LockInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,9 @@ import org.junit.jupiter.api.Test;
 class StaleRouteTest {
   private static final KvResult UNAVAILABLE =
       FakeCluster.createError(KvError.Code.UNAVAILABLE, error -> error);
+
+  private static final KvResult NOT_LEADER =
+      FakeCluster.createError(KvError.Code.NOT_LEADER, error -> error);
 
   @AutoClose private final FakeCluster cluster = new FakeCluster();
 
@@ -55,6 +59,27 @@ class StaleRouteTest {
       cluster.handler = (_, operation) -> answerOnlyInGroup2(operation);
 
       assertThat(client.openSnapshot().get(key)).isEmpty();
+    }
+  }
+
+  @Test
+  void searchForALeaderSkipsASilentNode() {
+    Key key = Key.ofUtf8("a");
+    var firstNodeGetCount = new AtomicInteger();
+    var electionRetryCount = new AtomicInteger(3);
+    try (var client = cluster.connectClient(Map.of("client.attempt_timeout", "500ms"))) {
+      cluster.handler =
+          (node, operation) -> {
+            if (node.equals("first")) {
+              firstNodeGetCount.addAndGet(operation.hasGet() ? 1 : 0);
+              return null;
+            }
+            return electionRetryCount.getAndDecrement() > 0
+                ? NOT_LEADER
+                : FakeCluster.createSuccess(operation);
+          };
+      assertThat(client.openSnapshot().get(key)).isEmpty();
+      assertThat(firstNodeGetCount).hasValueLessThan(4);
     }
   }
 

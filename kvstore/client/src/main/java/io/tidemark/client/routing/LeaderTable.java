@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The replicas of each group, and the one that is presumed to lead it. Thread-safe. */
 final class LeaderTable {
@@ -32,16 +34,20 @@ final class LeaderTable {
 
   /**
    * Replaces the presumed leader, if that is still {@code failedNode}, with {@code leaderHint} or
-   * else with the next replica.
+   * else with the next replica that is not silent.
    */
-  void replaceLeader(GroupId group, NodeAddress failedNode, Optional<String> leaderHint) {
+  void replaceLeader(
+      GroupId group,
+      NodeAddress failedNode,
+      Optional<String> leaderHint,
+      Predicate<NodeAddress> isSilent) {
     routesByGroup.computeIfPresent(
         group,
         (_, route) ->
             route.getLeader().equals(failedNode)
                 ? leaderHint
                     .flatMap(name -> selectLeader(route, name))
-                    .orElseGet(() -> selectNextReplica(route))
+                    .orElseGet(() -> selectNextReplica(route, isSilent))
                 : route);
   }
 
@@ -52,9 +58,15 @@ final class LeaderTable {
         .map(replica -> route.toBuilder().setLeader(replica).build());
   }
 
-  private static GroupRoute selectNextReplica(GroupRoute route) {
+  private static GroupRoute selectNextReplica(GroupRoute route, Predicate<NodeAddress> isSilent) {
     List<NodeAddress> replicas = route.getReplicasList();
-    int nextIndex = (replicas.indexOf(route.getLeader()) + 1) % replicas.size();
-    return route.toBuilder().setLeader(replicas.get(nextIndex)).build();
+    int index = replicas.indexOf(route.getLeader());
+    List<NodeAddress> candidates =
+        IntStream.rangeClosed(index + 1, index + replicas.size())
+            .mapToObj(nextIndex -> replicas.get(nextIndex % replicas.size()))
+            .toList();
+    NodeAddress next =
+        candidates.stream().filter(isSilent.negate()).findFirst().orElse(candidates.getFirst());
+    return route.toBuilder().setLeader(next).build();
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -141,7 +142,16 @@ public final class RouteCache implements AutoCloseable {
    * reload finds replaced replicas and changed addresses.
    */
   public void reportLeaderFailure(GroupId group, NodeAddress node, Optional<String> leaderHint) {
-    leaders.replaceLeader(group, node, leaderHint);
+    reportLeaderFailure(group, node, leaderHint, /* isSilent= */ _ -> false);
+  }
+
+  /** As the other overload, but without a hint it prefers a replica that is not silent. */
+  public void reportLeaderFailure(
+      GroupId group,
+      NodeAddress node,
+      Optional<String> leaderHint,
+      Predicate<NodeAddress> isSilent) {
+    leaders.replaceLeader(group, node, leaderHint, isSilent);
     if (groupReloadLimiter.tryAcquire()) {
       loader.requestGroup(group);
     }

@@ -58,7 +58,7 @@ final class ApplyCommand extends ClientCommand {
       names = "--concurrency",
       paramLabel = "N",
       description =
-          "Transactions in flight. Lines that share a key still apply in input order. Default: ${DEFAULT-VALUE}.")
+          "Transactions in flight. Lines that share a key still apply in input order, and do not count while they wait. Default: ${DEFAULT-VALUE}.")
   private int concurrency = 1;
 
   @Mixin private EncodingOption encodingOption;
@@ -99,8 +99,11 @@ final class ApplyCommand extends ClientCommand {
   }
 
   private void applyLine(TidemarkClient client, TransactionLine line) {
-    printJsonLine(runTransaction(client, line));
-    getOut().flush();
+    // The output can have failed while the line waited for an earlier one.
+    if (!getOut().checkError()) {
+      printJsonLine(runTransaction(client, line));
+      getOut().flush();
+    }
   }
 
   /** An exception, such as a refused certificate, precedes every commit request. */

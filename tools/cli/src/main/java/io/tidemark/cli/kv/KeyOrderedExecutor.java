@@ -13,8 +13,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
 /**
- * Runs tasks concurrently, except that tasks with a key in common run in submission order. One
- * thread submits.
+ * Runs tasks concurrently, except that tasks with a key in common run in submission order. A task
+ * that waits for an earlier one does not count toward the concurrency, so it delays no unrelated
+ * task. One thread submits.
  */
 final class KeyOrderedExecutor implements AutoCloseable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -26,23 +27,32 @@ final class KeyOrderedExecutor implements AutoCloseable {
   KeyOrderedExecutor(int maxConcurrency, int maxBytes) {
     this.maxBytes = maxBytes;
     bytePermits = new Semaphore(maxBytes);
-    permits = new Semaphore(maxConcurrency);
+    permits = new Semaphore(maxConcurrency, /* fair= */ true);
   }
 
-  /** Blocks while unfinished tasks are at either limit. A task over {@code maxBytes} runs alone. */
+  /**
+   * Blocks while the running tasks or the bytes of all unfinished tasks are at their limit. A task
+   * over {@code maxBytes} runs alone.
+   */
   void submitTask(Set<Key> keys, int byteCount, Runnable task) throws InterruptedException {
     int reservedBytes = Math.min(byteCount, maxBytes);
-    permits.acquire();
     bytePermits.acquire(reservedBytes);
+    permits.acquire();
     var completion = new CountDownLatch(1);
     Set<CountDownLatch> predecessors = new HashSet<>();
     for (Key key : keys) {
       Optional.ofNullable(lastTaskByKey.put(key, completion)).ifPresent(predecessors::add);
     }
+    if (!predecessors.isEmpty()) {
+      permits.release();
+    }
     executor.execute(
         () -> {
           try {
-            predecessors.forEach(Uninterruptibles::awaitUninterruptibly);
+            if (!predecessors.isEmpty()) {
+              predecessors.forEach(Uninterruptibles::awaitUninterruptibly);
+              permits.acquireUninterruptibly();
+            }
             task.run();
           } finally {
             keys.forEach(key -> lastTaskByKey.remove(key, completion));
