@@ -138,6 +138,11 @@ def measure_load(options: argparse.Namespace, cluster: LocalCluster, clients: li
     end_time = start_time + options.seconds
     summary = summarize_commits([commit for commit in commits if start_time <= commit["end_time"] < end_time],
                                 sum(start_time <= arrival < end_time for arrival in arrivals), options.seconds)
+    latencies_by_period = collections.defaultdict(list)
+    for commit in commits:
+        arrival_time = commit["id"]["start_time"]
+        latencies_by_period[(arrival_time - arrivals[0]) // 5].append(commit["end_time"] - arrival_time)
+    summary["p50_s_by_5_s"] = [get_percentile(latencies, 50) for _, latencies in sorted(latencies_by_period.items())]
     return {**summary, "outcomes": collections.Counter(outcome["outcome"] for outcome in outcomes)}
 
 
