@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param reservationId the start timestamp of the first attempt, or 0 if there will be no retry
  * @param reservedKey the key whose reservation the attempt holds
  * @param isUrgent whether that key is hot, so that every delay of the attempt lowers its throughput
+ * @param mayShareLock whether a blind attempt shares its primary lock, where it can be overtaken
  */
-record AttemptPriority(long reservationId, @Nullable Key reservedKey, boolean isUrgent) {
-  static final AttemptPriority NONE = new AttemptPriority(0, null, false);
+record AttemptPriority(
+    long reservationId, @Nullable Key reservedKey, boolean isUrgent, boolean mayShareLock) {
+  static final AttemptPriority NONE = new AttemptPriority(0, null, false, true);
 
   /** Starts a read, prewrite or commit of the attempt. */
   KvOperation.Builder createOperation() {

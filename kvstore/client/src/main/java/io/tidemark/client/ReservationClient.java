@@ -117,6 +117,7 @@ final class ReservationClient {
   }
 
   private KvOperation.Builder createOperation(Key key, long reservationId) {
-    return new AttemptPriority(reservationId, key, isHot(key)).createOperation();
+    return new AttemptPriority(reservationId, key, isHot(key), /* mayShareLock= */ false)
+        .createOperation();
   }
 }

@@ -126,7 +126,8 @@ public final class Transaction implements AutoCloseable {
   /**
    * Declares that the writes depend on no read, inside or outside this transaction. It may then
    * overwrite a concurrent commit, and runs at the same time as the other blind writers of one
-   * contended key. The write with the highest commit timestamp remains.
+   * contended key. The write with the highest commit timestamp remains. The commit still conflicts
+   * if another transaction both starts and commits while its request is in transit.
    *
    * @throws IllegalStateException if the transaction has read; later reads throw that too
    */
@@ -198,9 +199,14 @@ public final class Transaction implements AutoCloseable {
     return protocol != null && protocol.hasCommittedPrimary(key);
   }
 
+  /** Returns whether the commit request was answered with a rollback. */
+  boolean isCommitRolledBack() {
+    return protocol != null && protocol.isCommitRolledBack();
+  }
+
   /** Returns the contended key whose lock the transaction should share, if it is blind. */
   Optional<Key> chooseSharedKey() {
-    return isBlind
+    return isBlind && priority.mayShareLock()
         ? context.contendedKeys().chooseSharedKey(writes.getWrittenKeys())
         : Optional.empty();
   }
@@ -221,7 +227,14 @@ public final class Transaction implements AutoCloseable {
     Key primaryKey =
         chooseSharedKey().orElseGet(() -> TwoPhaseCommit.choosePrimaryKey(writes, priority));
     var commit =
-        new TwoPhaseCommit(context, getStartTs(), age, writes, primaryKey, isBlind, priority);
+        new TwoPhaseCommit(
+            context,
+            getStartTs(),
+            age,
+            writes,
+            primaryKey,
+            isBlind && priority.mayShareLock(),
+            priority);
     long id = priority.reservationId() == 0 ? getStartTs() : priority.reservationId();
     try {
       context.lockMemory().runPrewrite(writes, id, commit::prewriteKeys);

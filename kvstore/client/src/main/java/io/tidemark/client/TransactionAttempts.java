@@ -37,6 +37,9 @@ public final class TransactionAttempts implements AutoCloseable {
   /** Each reservation must outlast the wait for the later ones. */
   private static final int MAX_RESERVED_KEYS = 8;
 
+  /** Faster writers of a shared key could overtake every commit of a distant client. */
+  private static final int MAX_OVERTAKEN_COMMITS = 2;
+
   private final ClientContext context;
   private final Deadline deadline;
   private final RetryLoop backoff;
@@ -48,6 +51,7 @@ public final class TransactionAttempts implements AutoCloseable {
   private final List<Key> heldKeys = new ArrayList<>();
 
   private long reservationId;
+  private int rolledBackCommitCount;
   private @Nullable Key reservedKey;
   private @Nullable Transaction lastAttempt;
 
@@ -66,7 +70,9 @@ public final class TransactionAttempts implements AutoCloseable {
     }
     lastAttempt =
         new Transaction(
-            context, startTs, new AttemptPriority(reservationId, reservedKey, isUrgent));
+            context,
+            startTs,
+            new AttemptPriority(reservationId, reservedKey, isUrgent, mayShareLock()));
     return lastAttempt;
   }
 
@@ -81,6 +87,9 @@ public final class TransactionAttempts implements AutoCloseable {
             ? conflict.findKey()
             : Optional.empty();
     conflictKey.ifPresent(this::recordConflict);
+    if (lastAttempt != null && lastAttempt.isCommitRolledBack()) {
+      rolledBackCommitCount++;
+    }
     Key nextKey = conflictKey.map(this::chooseKeyToReserve).orElse(null);
     releaseReservation();
     if (!result.isRetryable() || !backoff.tryAwaitRetry()) {
@@ -97,6 +106,10 @@ public final class TransactionAttempts implements AutoCloseable {
   @Override
   public void close() {
     releaseReservation();
+  }
+
+  private boolean mayShareLock() {
+    return rolledBackCommitCount < MAX_OVERTAKEN_COMMITS;
   }
 
   private void recordConflict(Key key) {

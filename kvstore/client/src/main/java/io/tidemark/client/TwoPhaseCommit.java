@@ -71,6 +71,7 @@ final class TwoPhaseCommit {
 
   private boolean hasFailedRenewal;
   private boolean isCommitted;
+  private boolean isCommitRolledBack;
 
   TwoPhaseCommit(
       ClientContext context,
@@ -189,6 +190,7 @@ final class TwoPhaseCommit {
       }
       return new CommitResult.Committed(status.getCommitTs());
     }
+    isCommitRolledBack = true;
     return abortTransaction(createExpiryException());
   }
 
@@ -200,6 +202,10 @@ final class TwoPhaseCommit {
             startTs,
             TransactionStatus.newBuilder().setState(TransactionStatus.State.ROLLED_BACK).build());
     context.background().startTask(() -> resolveKeys(writes.getKeys(), status));
+  }
+
+  boolean isCommitRolledBack() {
+    return isCommitRolledBack;
   }
 
   boolean hasCommittedPrimary(Key key) {
@@ -339,7 +345,8 @@ final class TwoPhaseCommit {
 
   private TransactionConflictException createExpiryException() {
     return new TransactionConflictException(
-        "the transaction with start_ts=%d was rolled back because its locks expired or may have been lost"
-            .formatted(startTs));
+        "the transaction with start_ts=%d was rolled back because its locks expired or may have been lost%s"
+            .formatted(
+                startTs, isBlind ? ", or because a later transaction wrote its primary key" : ""));
   }
 }

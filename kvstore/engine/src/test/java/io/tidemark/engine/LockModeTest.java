@@ -52,6 +52,20 @@ class LockModeTest extends GroupTestBase {
   }
 
   @Test
+  void delayedCommitDoesNotOverwriteATransactionThatStartedAfterItWasSent() {
+    group.applyCommands(
+        createBlindPrewrite(10, "a", "a=delayed"),
+        createBlindPrewrite(11, "a", "a=concurrent"),
+        createBlindPrewrite(30, "a", "a=later"),
+        createCommit(30, "a", 40),
+        createCommit(11, "a", 35));
+
+    assertThat(group.applyForStatus(createCommit(10, "a", 20)).getState())
+        .isEqualTo(TransactionStatus.State.ROLLED_BACK);
+    assertThat(group.readChangelog()).containsExactly("a=later@40", "a=concurrent@41");
+  }
+
+  @Test
   void readWaitsForEverySharedLock() {
     group.applyCommands(createBlindPrewrite(10, "a", "a=1"), createBlindPrewrite(11, "a", "a=2"));
 

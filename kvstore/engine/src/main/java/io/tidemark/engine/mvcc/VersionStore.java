@@ -9,6 +9,7 @@ import io.tidemark.engine.storage.StorageReader;
 import io.tidemark.engine.storage.Table;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,19 +78,31 @@ public final class VersionStore {
 
   /** Returns when a transaction committed {@code key}, if that was after {@code gcTs}. */
   public OptionalLong findCommitTs(Key key, long startTs, long gcTs) {
-    long floorTs = Math.max(startTs, gcTs);
+    return findVersionAfter(key, Math.max(startTs, gcTs), version -> version.startTs() == startTs);
+  }
+
+  /**
+   * Returns whether a transaction that started after {@code timestamp} has committed {@code key}.
+   * {@code timestamp} must not be below the garbage collection timestamp.
+   */
+  public boolean hasWriterStartedAfter(Key key, long timestamp) {
+    return findVersionAfter(key, timestamp, version -> version.startTs() > timestamp).isPresent();
+  }
+
+  /** Returns the commit timestamp of the newest matching version above {@code floorTs}. */
+  private OptionalLong findVersionAfter(Key key, long floorTs, Predicate<Version> condition) {
     Version latest = findLatest(key);
     if (latest == null || latest.commitTs() <= floorTs) {
       return OptionalLong.empty();
     }
-    if (latest.startTs() == startTs) {
+    if (condition.test(latest)) {
       return OptionalLong.of(latest.commitTs());
     }
     KeyRange interval = ExpiringRows.encodeInterval(key, latest.commitTs(), floorTs + 1);
     try (RowIterator rows = storage.openIterator(Table.HISTORY, List.of(interval))) {
       while (rows.advanceRow()) {
         Version version = decodeHistory(rows.getValue());
-        if (version.startTs() == startTs) {
+        if (condition.test(version)) {
           return OptionalLong.of(version.commitTs());
         }
       }

@@ -82,6 +82,9 @@ public final class TransactionResolver {
       // Each transaction that shares the lock is decided here, so the key's versions stay in order.
       VersionStore.LatestRow row =
           requireNonNullElseGet(primary.cachedRow(), () -> versions.readLatestRow(primaryKey));
+      if (isOvertaken(primaryKey, row, request.getCommitTs())) {
+        return recordRollback(primaryKey, startTs);
+      }
       commitTs = Math.max(commitTs, row.getCommitTs() + 1);
       namedLocks.put(primaryKey, primary.withCachedRow(row));
     }
@@ -90,6 +93,16 @@ public final class TransactionResolver {
       outcomes.pinCommit(primaryKey, startTs, commitTs);
     }
     return TransactionStatuses.createCommitted(commitTs);
+  }
+
+  /**
+   * Returns whether a transaction may have started and committed while this commit was in transit.
+   * The client may have reported an unknown outcome and written the key again, and that later write
+   * must remain.
+   */
+  private boolean isOvertaken(Key key, VersionStore.LatestRow row, long requestedTs) {
+    return requestedTs < timestamps.getGcTs()
+        || (row.getCommitTs() > requestedTs && versions.hasWriterStartedAfter(key, requestedTs));
   }
 
   public TransactionStatus rollBackTransaction(RollbackRequest request, ProtocolVersion version) {
