@@ -5,6 +5,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import io.grpc.Deadline;
 import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -21,6 +22,7 @@ import io.tidemark.engine.watermark.Floors;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.LatencyHistograms;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.config.StoreConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +44,15 @@ public final class TimestampCloser {
    * then has this long before the next one.
    */
   private static final Duration OVERDUE_AGE = Duration.ofSeconds(1);
+
+  /** Most locks end before this age, so a floor request for a younger one would be wasted. */
+  private static final Duration MIN_FLOOR_AGE = Duration.ofMillis(150);
+
+  /** How long a group is refreshed at the full rate after a watermark or snapshot needed floors. */
+  private static final Duration FLOOR_DEMAND_LIFETIME = Duration.ofSeconds(10);
+
+  /** Suffices to request the floor of a lock before it is too old to store. */
+  private static final Duration SLOW_REFRESH_INTERVAL = OVERDUE_AGE.dividedBy(2);
 
   /** How long after its last flush a task is assumed to need floors. */
   private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(1);
@@ -76,13 +87,25 @@ public final class TimestampCloser {
     /** The time of the latest base snapshot, which waits for the locks up to it. */
     volatile long snapshotTs;
 
+    volatile Deadline floorDemandExpiry = Deadlines.createDeadline(Duration.ZERO);
+    volatile Deadline nextSlowRefresh = Deadlines.createDeadline(Duration.ZERO);
+
     ReplicaState(FloorCollector collector) {
       this.collector = collector;
+    }
+
+    void recordFloorDemand() {
+      floorDemandExpiry = Deadlines.createDeadline(FLOOR_DEMAND_LIFETIME);
+    }
+
+    boolean isRefreshDue() {
+      return !floorDemandExpiry.isExpired() || nextSlowRefresh.isExpired();
     }
   }
 
   private final TidemarkClient client;
   private final StoreConfig config;
+  private final Duration floorAge;
   private final FloorService floorService;
   private final LockPusher pusher;
 
@@ -96,6 +119,7 @@ public final class TimestampCloser {
       FloorClient floorClient) {
     this.client = client;
     this.config = config;
+    floorAge = Comparators.max(MIN_FLOOR_AGE, config.lockPushAge());
     this.floorService = floorService;
     pusher = new LockPusher(client);
     states =
@@ -107,18 +131,27 @@ public final class TimestampCloser {
                         new ReplicaState(new FloorCollector(floorClient, client.getRouteCache()))));
   }
 
+  /** Returns how often to call {@link #refreshTimestamps}. */
+  public Duration getRefreshInterval() {
+    return floorAge.dividedBy(2);
+  }
+
   /**
    * Keeps the closed timestamps and floors of {@code ledGroups} recent, without waiting for either.
    * Both a new lock and a floor start from the closed timestamp, so a group that has locks or is
-   * asked for floors closes one, even if no task flushes it.
+   * asked for floors closes one, even if no task flushes it. While flushes store all of its locks,
+   * it does so rarely.
    */
   public void refreshTimestamps(List<HostedGroup> ledGroups) {
     List<HostedGroup> groups = new ArrayList<>();
     for (HostedGroup group : ledGroups) {
-      if (group.getLockUsage().heapBytes() > 0 || floorService.isRequested(group.getId())) {
+      ReplicaState state = states.getUnchecked(group);
+      boolean hasLocks = group.getLockUsage().heapBytes() > 0;
+      if ((hasLocks && state.isRefreshDue()) || floorService.isRequested(group.getId())) {
+        state.nextSlowRefresh = Deadlines.createDeadline(SLOW_REFRESH_INTERVAL);
         groups.add(group);
-      } else {
-        states.getUnchecked(group).collector.forgetTransactions();
+      } else if (!hasLocks) {
+        state.collector.forgetTransactions();
       }
     }
     if (groups.isEmpty()) {
@@ -160,9 +193,12 @@ public final class TimestampCloser {
                 group
                     .getStore()
                     .readWatermarkPastLocks(close.floors(), storableRanges, config.lockPushAge()));
+    long lowestTs = result.watermark().getLowestTs();
+    if (lowestTs < Timestamps.minus(currentTs, config.lockPushAge())) {
+      state.recordFloorDemand();
+    }
     LOCK_LAG_SECONDS.observe(
-        Unit.millisToSeconds(
-            Timestamps.toMillis(Math.max(0, currentTs - result.watermark().getLowestTs()))));
+        Unit.millisToSeconds(Timestamps.toMillis(Math.max(0, currentTs - lowestTs))));
     return result;
   }
 
@@ -172,6 +208,7 @@ public final class TimestampCloser {
   public Floors requestSnapshotFloors(HostedGroup group, long snapshotTs) {
     ReplicaState state = states.getUnchecked(group);
     state.snapshotTs = snapshotTs;
+    state.recordFloorDemand();
     return state.floors;
   }
 
@@ -179,10 +216,9 @@ public final class TimestampCloser {
     if (group.getStore().listStreams().isEmpty()) {
       return;
     }
-    long overdueTs =
-        Timestamps.minus(currentTs, Comparators.max(OVERDUE_AGE, config.lockPushAge()));
+    long overdueTs = Timestamps.minus(currentTs, Comparators.max(OVERDUE_AGE, floorAge));
 
-    long targetTs = Timestamps.minus(currentTs, config.lockPushAge());
+    long targetTs = Timestamps.minus(currentTs, floorAge);
     FloorCollector collector = states.getUnchecked(group).collector;
     collector.startRound(listTransactionsNeedingFloors(group, targetTs), targetTs, overdueTs);
     pusher.startPush(group.getId(), () -> collector.listLocksToPush(overdueTs), currentTs);

@@ -1,7 +1,6 @@
 package io.tidemark.node.maintenance;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
 import io.grpc.Channel;
 import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
@@ -27,7 +26,6 @@ import java.util.List;
 /** Schedules a node's periodic work. Each job has its own thread, so one cannot delay another. */
 public final class NodeMaintenance implements AutoCloseable {
 
-  private static final Duration MIN_CLOSE_INTERVAL = Duration.ofMillis(25);
   private static final Duration SHORT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration LONG_INTERVAL = Duration.ofSeconds(30);
   private static final Duration MIN_LOCK_SCAN_INTERVAL = Duration.ofMinutes(10);
@@ -74,8 +72,7 @@ public final class NodeMaintenance implements AutoCloseable {
                 () -> groups.forEachLedGroup(this::splitLargeRegions)),
             PeriodicTask.start(
                 "close-timestamps",
-                Comparators.max(
-                    MIN_CLOSE_INTERVAL, context.getConfig().store().lockPushAge().dividedBy(2)),
+                closer.getRefreshInterval(),
                 () -> closer.refreshTimestamps(groups.listLedGroups())),
             PeriodicTask.start(
                 "abandoned-locks",
