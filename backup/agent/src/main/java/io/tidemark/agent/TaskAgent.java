@@ -53,7 +53,11 @@ final class TaskAgent implements AutoCloseable {
     uploader = new Uploader(spec, config, environment.storeFactory());
     combiner =
         new SegmentCombiner(
-            environment.node(), spec.flushInterval(), uploader, bufferShare::getRelayBytes);
+            environment.node(),
+            spec.flushInterval(),
+            uploader,
+            bufferShare::getRelayBytes,
+            environment.feed()::isOverloaded);
     publisher = new ReportPublisher(config);
     var violationLatch =
         new FeedViolationFlag(

@@ -7,6 +7,7 @@ import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.WriteLosses;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Answers the questions that nodes and placement servers have about tasks and restores. */
@@ -14,6 +15,7 @@ public final class RegistryHooks implements BackupHooks {
   private final TaskRegistry registry;
   private final WriteLosses writeLosses;
   private volatile Supplier<Map<String, Duration>> uploadAges = Map::of;
+  private volatile BooleanSupplier overloadCheck = () -> false;
 
   RegistryHooks(MetadataClient metadata) {
     registry = TaskRegistry.of(metadata);
@@ -37,6 +39,15 @@ public final class RegistryHooks implements BackupHooks {
   @Override
   public Map<String, Duration> getUploadAges() {
     return uploadAges.get();
+  }
+
+  @Override
+  public void monitorOverload(BooleanSupplier overloadCheck) {
+    this.overloadCheck = overloadCheck;
+  }
+
+  boolean isOverloaded() {
+    return overloadCheck.getAsBoolean();
   }
 
   void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {

@@ -128,6 +128,11 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
   }
 
   @Override
+  public boolean isOverloaded() {
+    return hooks.isOverloaded();
+  }
+
+  @Override
   public SnapshotPage scanSnapshot(GroupId group, KeyRanges ranges, long snapshotTs, int maxBytes) {
     HostedGroup replica = groups.getGroup(group);
     return replica

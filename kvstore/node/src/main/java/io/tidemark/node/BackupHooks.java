@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** What a node tells and asks the backup that is attached to it. Thread-safe. */
 public interface BackupHooks {
@@ -10,4 +11,7 @@ public interface BackupHooks {
 
   /** Returns, without I/O, the age of each task's oldest pending upload, by task name. */
   Map<String, Duration> getUploadAges();
+
+  /** Gives the backup a non-blocking test of whether placement has lately found the node slow. */
+  void monitorOverload(BooleanSupplier overloadCheck);
 }

@@ -249,6 +249,7 @@ public final class Node implements Closeable {
 
   private LeaderEligibility startMonitor(PeerProbe probe, BackupHooks hooks) {
     var eligibility = new LeaderEligibility(config.store().leaderReturnDelay());
+    hooks.monitorOverload(eligibility::isOverloaded);
     var monitor =
         new ProgressMonitor(
             groups, probe, eligibility, config.store().electionTimeout(), hooks::getUploadAges);
@@ -300,6 +301,7 @@ public final class Node implements Closeable {
                 groups,
                 StoreMetadata.of(metadata).getGroupTable(),
                 eligibility,
+                new PeerProbe(context.getName(), this::findChannel),
                 context.getChannelPool()));
     context.getRpcServer().addService(service, Role.ADMIN, NodeAdminService.METHOD_ROLES);
     context

@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ public final class SegmentCombiner implements AutoCloseable {
   private final Duration linger;
   private final PendingRelays arrivals;
   private final IntSupplier maxPendingBytes;
+  private final BooleanSupplier overloadCheck;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<String, Long> runIdsBySender = new HashMap<>();
@@ -98,9 +100,16 @@ public final class SegmentCombiner implements AutoCloseable {
 
   /**
    * {@code maxPendingBytes} bounds the memory while storage hangs. Each byte is held about twice.
+   * While {@code overloadCheck} holds, it refuses segments, so that their senders choose another
+   * uploader.
    */
   public SegmentCombiner(
-      String node, Duration flushInterval, Uploader uploader, IntSupplier maxPendingBytes) {
+      String node,
+      Duration flushInterval,
+      Uploader uploader,
+      IntSupplier maxPendingBytes,
+      BooleanSupplier overloadCheck) {
+    this.overloadCheck = overloadCheck;
     this.maxPendingBytes = maxPendingBytes;
     this.node = node;
     this.uploader = uploader;
@@ -128,6 +137,9 @@ public final class SegmentCombiner implements AutoCloseable {
     if (computeChecksum(segment.getContent()) != segment.getChecksum()) {
       throw new UnavailableException(
           "the segment of node '%s' was damaged in transit".formatted(segment.getNode()));
+    }
+    if (overloadCheck.getAsBoolean()) {
+      throw new UnavailableException("uploader '%s' is overloaded".formatted(node));
     }
     int sizeBytes = segment.getContent().size();
     int limitBytes = maxPendingBytes.getAsInt();

@@ -89,13 +89,16 @@ class SegmentRouterTest {
     volatile Runnable beforePut = () -> {};
     volatile Consumer<String> putListener = _ -> {};
     volatile boolean isCutOff;
+    volatile boolean isOverloaded;
     final Set<String> departedSenders = ConcurrentHashMap.newKeySet();
 
     Node(String name) throws IOException {
       this.name = name;
       var config = new BackupConfig(true, true, false, true, true, 1);
       uploader = new Uploader(spec, config, _ -> createInterceptedStore(), ticker);
-      combiner = new SegmentCombiner(name, spec.flushInterval(), uploader, () -> 64 << 20);
+      combiner =
+          new SegmentCombiner(
+              name, spec.flushInterval(), uploader, () -> 64 << 20, () -> isOverloaded);
       var peers =
           new RelayPeers(
               SegmentRouterTest.this::listMembers, member -> nodes.get(member.name()).channel);
@@ -194,6 +197,13 @@ class SegmentRouterTest {
   void uploadGroupMovesToASecondUploaderWhenTheFirstIsDead() {
     nodes.get("node-1").server.shutdownNow();
     nodes.get("node-1").combiner.close();
+    waitForOneObjectOf("node-2");
+  }
+
+  @Test
+  void uploadGroupLeavesAnOverloadedUploader() {
+    waitForOneObjectOf("node-1");
+    nodes.get("node-1").isOverloaded = true;
     waitForOneObjectOf("node-2");
   }
 

@@ -97,4 +97,12 @@ public interface ChangeFeed {
    * name. The store may move its groups off a node that cannot upload.
    */
   default void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {}
+
+  /**
+   * Returns, without I/O, whether this node is much slower than the others. Its agent then leaves
+   * the combined uploads to another node.
+   */
+  default boolean isOverloaded() {
+    return false;
+  }
 }

@@ -9,7 +9,7 @@ import io.tidemark.runtime.text.InputChecks;
  *     report and footer lists every region and can be read alone, which helps debugging, but their
  *     cost then follows the region count. See journal/agent-flush-path.md.
  * @param combinedUploads whether nodes relay their segments to an uploader, which stores those of
- *     up to 16 nodes with one PUT. If false, each node sends one PUT per flush, and no segment
+ *     up to 32 nodes with one PUT. If false, each node sends one PUT per flush, and no segment
  *     crosses the network twice; that suits long flush intervals. See journal/combined-uploads.md.
  * @param staggeredFlushes whether a node that does not combine its uploads flushes at its own phase
  *     of the interval. If false, all nodes flush together, which lowers the median lag, but the

@@ -18,6 +18,7 @@ import io.tidemark.engine.GroupStatus;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.health.LeaderEligibility;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
@@ -26,6 +27,8 @@ import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Describes the groups that this node leads, and changes their leaders. */
 public final class GroupAdministrator {
@@ -35,6 +38,7 @@ public final class GroupAdministrator {
   private final HostedGroups groups;
   private final Document<GroupTable> groupTable;
   private final LeaderEligibility eligibility;
+  private final PeerProbe probe;
   private final ChannelPool channels;
 
   public GroupAdministrator(
@@ -42,11 +46,13 @@ public final class GroupAdministrator {
       HostedGroups groups,
       Document<GroupTable> groupTable,
       LeaderEligibility eligibility,
+      PeerProbe probe,
       ChannelPool channels) {
     this.nodeName = nodeName;
     this.groups = groups;
     this.groupTable = groupTable;
     this.eligibility = eligibility;
+    this.probe = probe;
     this.channels = channels;
   }
 
@@ -133,6 +139,10 @@ public final class GroupAdministrator {
                 .build());
       }
     }
+    if (request.getMarksOverloaded()) {
+      eligibility.recordOverload();
+    }
+    response.setIsOverloaded(eligibility.isOverloaded());
     if (request.getCollectsLoad()) {
       response.setLoad(collectLoad());
     }
@@ -155,6 +165,10 @@ public final class GroupAdministrator {
 
   private NodeLoad collectLoad() {
     NodeLoad.Builder load = NodeLoad.newBuilder().setIsOverloaded(eligibility.isOverloaded());
+    eligibility
+        .getWakeupDelayMeter()
+        .findDelay()
+        .ifPresent(delay -> load.setWakeupDelayNanos(delay.toNanos()));
     for (HostedGroup group : groups.listGroups()) {
       GroupLoad groupLoad = group.getLoadMeter().closeWindow();
       if (group.isLeader()) {
@@ -174,11 +188,17 @@ public final class GroupAdministrator {
       throw new UnavailableException(
           "group %s has no caught-up follower".formatted(replica.getGroup()));
     }
-    return groupTable
-        .getCachedValue()
-        .findGroup(replica.getGroup())
-        .map(GroupAssignment::preferredLeader)
-        .filter(candidates::contains)
+    Optional<String> preferredLeader =
+        groupTable
+            .getCachedValue()
+            .findGroup(replica.getGroup())
+            .map(GroupAssignment::preferredLeader)
+            .filter(candidates::contains);
+    return Stream.concat(preferredLeader.stream(), candidates.stream())
+        .distinct()
+        .filter(node -> !probe.isOverloaded(node))
+        .findFirst()
+        .or(() -> preferredLeader)
         .orElse(candidates.getFirst());
   }
 }

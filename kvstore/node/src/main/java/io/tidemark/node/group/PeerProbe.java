@@ -79,6 +79,11 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
     return pingNode(node).getHasMetadata();
   }
 
+  /** Returns whether {@code node} answers that placement has lately found it slow. */
+  public boolean isOverloaded(String node) {
+    return pingNode(node).getIsOverloaded();
+  }
+
   /** Returns an empty response if {@code node} does not answer. */
   private PingNodeResponse pingNode(String node) {
     return callNode(

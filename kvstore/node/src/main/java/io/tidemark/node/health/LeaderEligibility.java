@@ -32,12 +32,17 @@ public final class LeaderEligibility {
   private record Reason(String description, Deadline expiry) {}
 
   private final Duration leaderReturnDelay;
+  private final WakeupDelayMeter wakeupDelayMeter = new WakeupDelayMeter();
   private @Nullable Reason reason;
   private @Nullable Deadline overloadExpiry;
   private volatile boolean hasMetadata = true;
 
   public LeaderEligibility(Duration leaderReturnDelay) {
     this.leaderReturnDelay = leaderReturnDelay;
+  }
+
+  public WakeupDelayMeter getWakeupDelayMeter() {
+    return wakeupDelayMeter;
   }
 
   public synchronized Optional<String> findDescription() {

@@ -65,7 +65,7 @@ public final class ProgressMonitor {
    * seconds if it probes storage.
    */
   public void sleepAndCheckProgress() throws InterruptedException {
-    Thread.sleep(electionTimeout);
+    eligibility.getWakeupDelayMeter().sleepAndMeasure(electionTimeout);
     List<GroupId> stalledGroups =
         detector.findStalledGroups(groups.listGroups().stream().map(this::sampleGroup).toList());
     if (stalledGroups.isEmpty() && isBackingOff()) {

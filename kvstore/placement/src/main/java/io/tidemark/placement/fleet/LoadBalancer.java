@@ -27,7 +27,10 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Collects the nodes' load, and carries out what {@link LoadPlanner} chooses. Not thread-safe. */
+/**
+ * Collects the nodes' load, and carries out what {@link StarvationPlanner} and {@link LoadPlanner}
+ * choose. Not thread-safe.
+ */
 final class LoadBalancer {
   static final Duration WINDOW_DURATION = Duration.ofSeconds(5);
 
@@ -43,6 +46,7 @@ final class LoadBalancer {
   private final RoutingTable routingTable;
   private final ClusterAdmin admin;
   private final Queue<LoadWindow> windows = EvictingQueue.create(LoadPlanner.WINDOW_COUNT);
+  private final StarvationPlanner starvationPlanner = new StarvationPlanner();
 
   LoadBalancer(NodeProbe probe, RoutingTable routingTable, ClusterAdmin admin) {
     this.probe = probe;
@@ -52,13 +56,18 @@ final class LoadBalancer {
 
   /** Closes one window, and returns when the actions that it calls for have ended. */
   void balanceLoad(FleetView view, boolean allowsActions) {
-    windows.add(collectWindow(view));
+    LoadWindow window = collectWindow(view);
+    windows.add(window);
+    StarvationPlanner.Plan relief = starvationPlanner.planRelief(window, view);
     if (!allowsActions) {
       windows.clear();
       return;
     }
+    relief.starvedNodes().forEach(node -> markStarved(node, window, view));
     List<Action> actions =
-        LoadPlanner.planActions(List.copyOf(windows), view, routingTable::getRegions);
+        !relief.transfers().isEmpty()
+            ? List.copyOf(relief.transfers())
+            : LoadPlanner.planActions(List.copyOf(windows), view, routingTable::getRegions);
     if (!actions.isEmpty()) {
       ConcurrentCalls.runAll(actions, actions.size(), action -> applyAction(action, view));
       windows.clear();
@@ -66,7 +75,21 @@ final class LoadBalancer {
     }
   }
 
+  private void markStarved(String node, LoadWindow window, FleetView view) {
+    if (!window.overloadedNodes().contains(node)) {
+      logger.warn(
+          "Node {} lacks CPU time: its threads wake {} ms late",
+          node,
+          requireNonNull(window.wakeupDelays().get(node)).toMillis());
+    }
+    var _ =
+        probe.pingNodes(
+            List.of(requireNonNull(view.nodes().get(node))),
+            PingNodeRequest.newBuilder().setMarksOverloaded(true).build());
+  }
+
   private LoadWindow collectWindow(FleetView view) {
+    Map<String, Duration> wakeupDelays = new HashMap<>();
     Map<GroupId, LoadWindow.Group> groups = new HashMap<>();
     Set<String> availableNodes = new HashSet<>();
     Set<String> overloadedNodes = new HashSet<>();
@@ -88,8 +111,11 @@ final class LoadBalancer {
               if (response.getLoad().getIsOverloaded()) {
                 overloadedNodes.add(node);
               }
+              if (response.getLoad().hasWakeupDelayNanos()) {
+                wakeupDelays.put(node, Duration.ofNanos(response.getLoad().getWakeupDelayNanos()));
+              }
             });
-    return new LoadWindow(groups, availableNodes, overloadedNodes);
+    return new LoadWindow(groups, availableNodes, overloadedNodes, wakeupDelays);
   }
 
   private void applyAction(Action action, FleetView view) {

@@ -188,9 +188,9 @@ final class LoadPlanner {
 
   /** Takes one group at most, because the node may be slow only from leading several. */
   private void planTransfer(String leader, List<GroupId> slowGroups, FleetView view) {
-    int maxOverloadedCount = Math.max(1, view.liveNodes().size() / NODES_PER_OVERLOADED_NODE);
     boolean allowsOverload =
-        overloadedNodes.contains(leader) || overloadedNodes.size() < maxOverloadedCount;
+        overloadedNodes.contains(leader)
+            || overloadedNodes.size() < computeMaxOverloadedCount(view);
     slowGroups.stream()
         .filter(id -> getGroup(id).leader().equals(leader))
         .flatMap(id -> listTransfers(id, view))
@@ -244,7 +244,11 @@ final class LoadPlanner {
     return requireNonNull(rates.get(id));
   }
 
-  private static boolean isActive(Group group) {
+  static int computeMaxOverloadedCount(FleetView view) {
+    return Math.max(1, view.liveNodes().size() / NODES_PER_OVERLOADED_NODE);
+  }
+
+  static boolean isActive(Group group) {
     return group.writesPerSecond() >= MIN_ACTIVE_WRITES_PER_SECOND;
   }
 }

@@ -12,9 +12,13 @@ import java.util.Set;
  *
  * @param availableNodes the nodes that may be given more load
  * @param overloadedNodes the nodes from which a leadership was taken lately
+ * @param wakeupDelays by node, how late its sleeping threads wake
  */
 record LoadWindow(
-    Map<GroupId, Group> groups, Set<String> availableNodes, Set<String> overloadedNodes) {
+    Map<GroupId, Group> groups,
+    Set<String> availableNodes,
+    Set<String> overloadedNodes,
+    Map<String, Duration> wakeupDelays) {
   /**
    * The load of one group, as its leader measured it.
    *

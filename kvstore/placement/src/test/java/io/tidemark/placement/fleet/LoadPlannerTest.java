@@ -205,7 +205,7 @@ class LoadPlannerTest {
                   .limit(64)
                   .toList()));
     }
-    return new LoadWindow(groups, listNodes(), Set.copyOf(overloadedNodes));
+    return new LoadWindow(groups, listNodes(), Set.copyOf(overloadedNodes), Map.of());
   }
 
   private RegionSet listRegions(GroupId id) {

@@ -11,11 +11,14 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.TransferLeaderRequest;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.placement.metadata.StoreMetadata;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -42,6 +45,41 @@ class LoadBalancingTest {
             });
 
     assertThat(cluster.scanPrefix("hot")).isEqualTo(values);
+  }
+
+  @Test
+  void transferWithoutATargetAvoidsAnOverloadedNode() {
+    GroupId group = GROUPS.getLast();
+    String overloadedNode =
+        StoreMetadata.of(cluster.getMetadata())
+            .getGroupTable()
+            .readValue()
+            .findGroup(group)
+            .orElseThrow()
+            .preferredLeader();
+    var mark = PingNodeRequest.newBuilder().setMarksOverloaded(true).build();
+    var admin = NodeAdminGrpc.newBlockingStub(cluster.getChannel(overloadedNode));
+
+    // Otherwise every second transfer would return the group to its preferred leader.
+    var consecutiveCount = new AtomicInteger();
+    waitUpToTimeout()
+        .until(
+            () -> {
+              assertThat(admin.pingNode(mark).getIsOverloaded()).isTrue();
+              assertThat(cluster.getAdapter(overloadedNode).getFeed().isOverloaded()).isTrue();
+              waitUpToTimeout()
+                  .until(
+                      () ->
+                          cluster
+                                  .awaitLeaderReplica(group)
+                                  .getReplica()
+                                  .listCaughtUpMembers()
+                                  .size()
+                              == 3);
+              cluster.getAdmin().transferLeader(group, Optional.empty());
+              boolean isAvoided = !cluster.awaitLeader(group).equals(overloadedNode);
+              return consecutiveCount.updateAndGet(count -> isAvoided ? count + 1 : 0) == 4;
+            });
   }
 
   @Test
