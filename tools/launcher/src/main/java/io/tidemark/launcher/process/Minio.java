@@ -112,6 +112,8 @@ public final class Minio {
     } else {
       // Otherwise distributed MinIO refuses a directory on the root file system.
       environment.put("MINIO_CI_CD", "on");
+      // The default lets thousands of checkpoint versions accumulate, and their deletion stalls it.
+      environment.putIfAbsent("MINIO_SCANNER_SPEED", "fastest");
       process.arguments().forEach(address -> command.add("http://" + address + dataDirectory));
     }
   }
