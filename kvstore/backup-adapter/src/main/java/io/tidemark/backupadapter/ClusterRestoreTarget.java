@@ -3,7 +3,6 @@ package io.tidemark.backupadapter;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -130,15 +129,9 @@ public final class ClusterRestoreTarget implements RestoreTarget {
     return changeGroup(group, stub -> stub.beginRestore(request.build()));
   }
 
-  /** Sends an SST file to the leader of {@code group}, and returns once it has been ingested. */
-  public void ingestFile(String restoreId, GroupId group, ByteString contents) {
-    var request =
-        IngestFileRequest.newBuilder()
-            .setGroup(group.value())
-            .setRestoreId(restoreId)
-            .setContents(contents)
-            .build();
-    changeGroup(group, stub -> stub.ingestFile(request));
+  /** Sends {@code request} to its group's leader, and returns once the file has been ingested. */
+  public void ingestFile(IngestFileRequest request) {
+    changeGroup(new GroupId(request.getGroup()), stub -> stub.ingestFile(request));
   }
 
   @Override

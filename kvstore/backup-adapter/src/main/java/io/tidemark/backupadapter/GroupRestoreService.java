@@ -56,8 +56,7 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
     Redirects.respondOrRedirect(
         observer,
         () -> {
-          sink.replicateFile(
-              request.getRestoreId(), new GroupId(request.getGroup()), request.getContents());
+          sink.replicateFile(request);
           return GroupAdminResponse.getDefaultInstance();
         });
   }

@@ -55,7 +55,7 @@ public final class NodeAdapter implements Closeable {
     var target =
         new ClusterRestoreTarget(
             node.getClient(), context.getConfig(), metadata, context.getChannelPool());
-    restoreSink = new StoreRestoreSink(node.getGroups(), target, node.getFileReplicator());
+    restoreSink = new StoreRestoreSink(node.getGroups(), target, node.getFileStager());
     context
         .getRpcServer()
         .addService(

@@ -1,14 +1,21 @@
 package io.tidemark.backupadapter;
 
-import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.IngestFileRequest;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.engine.IngestFileWriter;
 import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.IngestFile;
+import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
-import io.tidemark.node.ingest.FileReplicator;
+import io.tidemark.node.ingest.FileStager;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,47 +24,95 @@ import org.slf4j.LoggerFactory;
 public final class StoreRestoreSink implements RestoreSink {
   private static final Logger logger = LoggerFactory.getLogger(StoreRestoreSink.class);
 
+  /** For a file inside a Raft entry, which must replicate well within an election timeout. */
+  private static final long MAX_INLINE_ROW_BYTES = 4_000_000;
+
+  /**
+   * The rows of one file. A file is built in memory outside the heap, and a restore builds about
+   * one for each core at a time.
+   */
+  private static final long MAX_STAGED_ROW_BYTES =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 4 / (Runtime.getRuntime().availableProcessors() + 2),
+          MAX_INLINE_ROW_BYTES,
+          128L << 20);
+
   private final HostedGroups groups;
   private final ClusterRestoreTarget cluster;
-  private final FileReplicator replicator;
+  private final FileStager stager;
 
-  public StoreRestoreSink(
-      HostedGroups groups, ClusterRestoreTarget cluster, FileReplicator replicator) {
+  public StoreRestoreSink(HostedGroups groups, ClusterRestoreTarget cluster, FileStager stager) {
     this.groups = groups;
     this.cluster = cluster;
-    this.replicator = replicator;
+    this.stager = stager;
   }
 
   @Override
   public void ingestVersions(String restoreId, GroupId group, Consumer<VersionWriter> producer) {
-    ByteString contents = buildFile(producer);
-    try {
-      replicateFile(restoreId, group, contents);
-    } catch (UnavailableException e) {
-      logger.debug("Forwarding a file to the leader of group {}: {}", group, e.getMessage());
-      cluster.ingestFile(restoreId, group, contents);
+    var request = IngestFileRequest.newBuilder().setRestoreId(restoreId).setGroup(group.value());
+    if (stager.isEnabled()) {
+      buildFiles(producer, MAX_STAGED_ROW_BYTES, file -> stageFile(request, file.finishInPlace()));
+    } else {
+      buildFiles(
+          producer,
+          MAX_INLINE_ROW_BYTES,
+          file -> sendToLeader(request.setContents(file.finishFile()).build()));
     }
   }
 
   @Override
   public long measureVersions(Consumer<VersionWriter> producer) {
-    return buildFile(producer).size();
+    var byteCount = new AtomicLong();
+    buildFiles(
+        producer,
+        MAX_STAGED_ROW_BYTES,
+        file -> byteCount.addAndGet(file.finishInPlace().toFile().length()));
+    return byteCount.get();
   }
 
   /** Replicates a file in a group that this node leads. */
-  void replicateFile(String restoreId, GroupId group, ByteString contents) {
-    var ingest = IngestFile.newBuilder().setRestoreId(restoreId).setContents(contents);
-    replicator.replicateCommand(
-        groups.getLedGroup(group), Command.newBuilder().setIngestFile(ingest), contents.size());
+  void replicateFile(IngestFileRequest request) {
+    HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
+    var ingest = IngestFile.newBuilder().setRestoreId(request.getRestoreId());
+    if (request.hasStagedFile()) {
+      ingest.setAttachmentChecksum(request.getStagedFile().getFile().getChecksum());
+      group.executeFileCommand(Command.newBuilder().setIngestFile(ingest), request.getStagedFile());
+    } else {
+      ingest.setContents(request.getContents());
+      stager
+          .replicator()
+          .replicateCommand(
+              group, Command.newBuilder().setIngestFile(ingest), request.getContents().size());
+    }
   }
 
-  private static ByteString buildFile(Consumer<VersionWriter> producer) {
-    try (var writer = new IngestFileWriter()) {
-      producer.accept(
-          (data, keyOffset, keyLength, valueLength, commitTs) ->
-              writer.addVersion(
-                  data, keyOffset, keyLength, data, keyOffset + keyLength, valueLength, commitTs));
-      return writer.finishFile();
+  private void stageFile(IngestFileRequest.Builder request, Path file) {
+    try (var contents = new FileInputStream(file.toFile())) {
+      stager.stageFile(
+          new GroupId(request.getGroup()),
+          contents,
+          Files.size(file),
+          source -> sendToLeader(request.setStagedFile(source).build()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void sendToLeader(IngestFileRequest request) {
+    try {
+      replicateFile(request);
+    } catch (UnavailableException e) {
+      logger.debug(
+          "Forwarding a file to the leader of group {}: {}", request.getGroup(), e.getMessage());
+      cluster.ingestFile(request);
+    }
+  }
+
+  private static void buildFiles(
+      Consumer<VersionWriter> producer, long maxRowBytes, Consumer<IngestFileWriter> consumer) {
+    try (var files = new IngestFileSequence(maxRowBytes, consumer)) {
+      producer.accept(files);
+      files.finishFile();
     }
   }
 }

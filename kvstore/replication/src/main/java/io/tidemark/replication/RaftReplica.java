@@ -149,7 +149,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
 
   @Override
   public CompletableFuture<R> proposeFileEntry(ByteString data, FileLocation source) {
+    long term = getLeaderTerm();
     host.transfers().copyToQuorum(source, members);
+    if (getLeaderTerm() != term) {
+      throw requests.createNotLeaderException(); // The data can depend on the term.
+    }
     if (!host.transfers().getStagingArea().tryClaimFiles(List.of(source.getFile()))) {
       throw new UnavailableException("another entry has taken file " + source.getFile().getName());
     }

@@ -27,8 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Entries that only name their files. {@link ListStateMachine} appends each file's contents. */
 @Timeout(180)
 class FileEntryTest {
-  /** Takes three chunks. */
-  private static final String CONTENTS = "0123456789".repeat(250_000);
+  /** Takes two chunks. */
+  private static final String CONTENTS = "0123456789".repeat(450_000);
 
   @AutoClose TestRaftGroup group;
 

@@ -42,6 +42,9 @@ final class RestorePipeline implements AutoCloseable {
   private static final long MIN_SLICE_BYTES = 16 << 20;
   private static final long MAX_SLICE_BYTES = 512 << 20;
 
+  /** A slice ends a file, so it is smaller only if that would leave a call slot one slice. */
+  private static final long FILE_SLICE_BYTES = 64 << 20;
+
   /**
    * A proven recovery point: the records that the workers have sorted, and the deferred files.
    *
@@ -125,9 +128,10 @@ final class RestorePipeline implements AutoCloseable {
       Optional<String> restoreId,
       Consumer<Map<KeyRange, StateChecksum>> consumer) {
     long totalBytes = input.distribution().getTotalBytes();
+    long slotBytes = totalBytes / workers.countCallSlots();
     long sliceBytes =
         Math.clamp(
-            totalBytes / SLICES_PER_CALL_SLOT / workers.countCallSlots(),
+            Math.max(slotBytes / SLICES_PER_CALL_SLOT, Math.min(slotBytes / 2, FILE_SLICE_BYTES)),
             MIN_SLICE_BYTES,
             MAX_SLICE_BYTES);
     var loadedBytes = new AtomicLong();

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -29,7 +30,7 @@ final class SliceLoader {
 
   private static final int MIN_PAGE_BYTES = 32 << 10;
 
-  /** Becomes one Raft entry, which must replicate well within an election timeout. */
+  /** A group that fills its batch gets the rest of its consecutive routes without buffering. */
   private static final int MAX_BATCH_BYTES = 4_000_000;
 
   private final LoadSliceRequest request;
@@ -68,37 +69,38 @@ final class SliceLoader {
     sources.forEach(source -> inputs.add(source.readBlocks(firstPage)));
     inputs.add(
         DeferredFiles.readBlocks(request.getDeferredFilesList(), openFile, maxBufferedBytes));
-    var cursor = new RecordCursor(inputs, VersionPolicy.NEWEST);
-    long[] keyCounts = new long[routes.size()];
-    long[] hashSums = new long[routes.size()];
-    int routeIndex = 0;
-    while (cursor.advanceRow()) {
-      byte[] block = cursor.getBlock();
-      int offset = cursor.getOffset();
-      while (Records.compareKey(block, offset, routes.get(routeIndex).range().endKey()) >= 0) {
-        routeIndex++;
-      }
-      keyCounts[routeIndex]++;
-      hashSums[routeIndex] += Records.hashPair(block, offset);
-      bufferRecord(routes.get(routeIndex).group(), block, offset);
+    var rows = new RoutedRows(new RecordCursor(inputs, VersionPolicy.NEWEST), routes);
+    while (rows.hasRow()) {
+      loadRow(rows);
     }
     batches.forEach(this::ingestBatch);
-    var response = LoadSliceResponse.newBuilder().setStoredBytes(storedBytes);
-    for (int index = 0; index < routes.size(); index++) {
-      response.addChecksumsBuilder().setKeyCount(keyCounts[index]).setHashSum(hashSums[index]);
-    }
-    return response.build();
+    return LoadSliceResponse.newBuilder()
+        .setStoredBytes(storedBytes)
+        .addAllChecksums(rows.listChecksums())
+        .build();
   }
 
-  private void bufferRecord(GroupId group, byte[] block, int offset) {
+  /** Consumes at least the current row. */
+  private void loadRow(RoutedRows rows) {
+    GroupId group = rows.getGroup();
     RecordBuffer batch = batches.computeIfAbsent(group, _ -> new RecordBuffer(initialBatchBytes));
-    int size = Records.getSize(block, offset);
-    if (batch.getSize() + size > MAX_BATCH_BYTES) {
-      ingestBatch(group, batch);
+    int size = Records.getSize(rows.getBlock(), rows.getOffset());
+    if (batch.getSize() + size > Math.min(MAX_BATCH_BYTES, maxBufferedBytes)) {
+      ingestVersions(
+          group,
+          writer -> {
+            writeVersions(batch, writer);
+            for (; rows.hasRow() && rows.getGroup().equals(group); rows.advanceRow()) {
+              writeVersion(rows.getBlock(), rows.getOffset(), writer);
+            }
+          });
+      clearBatch(batch);
+      return;
     }
-    batch.addRecord(block, offset);
+    batch.addRecord(rows.getBlock(), rows.getOffset());
+    rows.advanceRow();
     bufferedBytes += size;
-    if (bufferedBytes >= maxBufferedBytes) {
+    if (bufferedBytes > maxBufferedBytes) {
       batches.forEach(this::ingestBatch);
       batches.clear();
     }
@@ -106,25 +108,37 @@ final class SliceLoader {
 
   private void ingestBatch(GroupId group, RecordBuffer batch) {
     if (!batch.isEmpty()) {
-      if (request.hasRestoreId()) {
-        sink.ingestVersions(request.getRestoreId(), group, writer -> writeVersions(batch, writer));
-      } else {
-        storedBytes += sink.measureVersions(writer -> writeVersions(batch, writer));
-      }
-      bufferedBytes -= batch.getSize();
-      batch.clear();
+      ingestVersions(group, writer -> writeVersions(batch, writer));
+      clearBatch(batch);
+    }
+  }
+
+  private void clearBatch(RecordBuffer batch) {
+    bufferedBytes -= batch.getSize();
+    batch.clear();
+  }
+
+  private void ingestVersions(GroupId group, Consumer<RestoreSink.VersionWriter> producer) {
+    if (request.hasRestoreId()) {
+      sink.ingestVersions(request.getRestoreId(), group, producer);
+    } else {
+      storedBytes += sink.measureVersions(producer);
     }
   }
 
   private static void writeVersions(RecordBuffer batch, RestoreSink.VersionWriter writer) {
     byte[] data = batch.getData();
     for (int offset = 0; offset < batch.getSize(); offset += Records.getSize(data, offset)) {
-      writer.addVersion(
-          data,
-          Records.getKeyOffset(offset),
-          Records.getKeyLength(data, offset),
-          Records.getValueLength(data, offset),
-          Records.getCommitTs(data, offset));
+      writeVersion(data, offset, writer);
     }
+  }
+
+  private static void writeVersion(byte[] data, int offset, RestoreSink.VersionWriter writer) {
+    writer.addVersion(
+        data,
+        Records.getKeyOffset(offset),
+        Records.getKeyLength(data, offset),
+        Records.getValueLength(data, offset),
+        Records.getCommitTs(data, offset));
   }
 }

@@ -17,7 +17,8 @@ public interface RestoreSink {
 
   /**
    * Durably replicates the one or more versions that {@code producer} writes. Their keys must be in
-   * ranges that the restore has fenced in {@code group}. Ingesting a version again is harmless.
+   * ranges that the restore has fenced in {@code group}. Ingesting a version again is harmless. The
+   * producer may write any amount, and its calls can block while earlier versions are replicated.
    *
    * @throws UnavailableException if the outcome is unknown
    * @throws TidemarkException if a replica lacks the disk space

@@ -10,6 +10,7 @@ import io.tidemark.api.RegionSet;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.proto.FileLocation;
 import io.tidemark.engine.GroupStateMachine;
 import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.CommandBatch;
@@ -210,12 +211,27 @@ public final class HostedGroup {
   /** As {@link #executeCommand} for the commands of one entry, but a rejection is a result. */
   @CanIgnoreReturnValue
   public List<CommandResult> executeCommands(List<Command> commands, ProposalPriority priority) {
+    checkAllowed(commands);
+    return replicateCommands(commands, priority);
+  }
+
+  /** As {@link #executeCommand}, in an entry of its own; see {@link Replica#proposeFileEntry}. */
+  public void executeFileCommand(Command.Builder command, FileLocation source) {
+    checkAllowed(List.of(command.build()));
+    CommandBatch entry = completeEntry(CommandBatch.newBuilder().addCommands(command));
+    CompletableFuture<List<CommandResult>> results =
+        replica.proposeFileEntry(entry.toByteString(), source);
+    var _ =
+        checkAccepted(
+            Futures.awaitResult(results, COMMAND_TIMEOUT, "a file of group " + getId()).getFirst());
+  }
+
+  private void checkAllowed(List<Command> commands) {
     checkLeader();
     Optional<String> reason = readOnlyReason;
     if (reason.isPresent() && commands.stream().anyMatch(HostedGroup::needsWritableCluster)) {
       throw new TidemarkException(reason.get());
     }
-    return replicateCommands(commands, priority);
   }
 
   /**
@@ -242,15 +258,18 @@ public final class HostedGroup {
     if (batch.getCommandsCount() == 0) {
       return replica.awaitReadBarrier().thenApply(_ -> List.of());
     }
-    CommandBatch entry =
-        batch.toBuilder()
-            .setProtocolVersion(activeVersion.get().getNumber())
-            .setEpochId(epochIdBase + replica.findLeaderTerm().orElse(0))
-            .build();
+    CommandBatch entry = completeEntry(batch.toBuilder());
     long startNanos = System.nanoTime();
     CompletableFuture<List<CommandResult>> results = replica.proposeEntry(entry.toByteString());
     var _ = results.thenRun(() -> loadMeter.recordEntry(entry, System.nanoTime() - startNanos));
     return results;
+  }
+
+  private CommandBatch completeEntry(CommandBatch.Builder batch) {
+    return batch
+        .setProtocolVersion(activeVersion.get().getNumber())
+        .setEpochId(epochIdBase + replica.findLeaderTerm().orElse(0))
+        .build();
   }
 
   private static TidemarkException toException(Rejection rejection) {

@@ -8,49 +8,64 @@ import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
-import io.tidemark.api.UnavailableException;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.FileTransferGrpc;
 import io.tidemark.api.proto.ReadChunkRequest;
 import io.tidemark.runtime.rpc.RpcErrors;
-import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The method ReadChunk. Its response goes from the file to the transport's buffers, and from those
- * to the reader's buffer. A protobuf message would allocate and copy every chunk three more times.
+ * to the recipient's file. A protobuf message would allocate and copy every chunk three more times.
  */
 final class Chunks {
-  /** Enough for a chunk at 140 kbit/s. */
-  private static final Duration CHUNK_TIMEOUT = Duration.ofMinutes(1);
+  /** Each call costs as much CPU time as copying about a megabyte, until its code is compiled. */
+  private static final int MAX_CHUNK_BYTES = 4 << 20;
+
+  /** Enough for a chunk at 300 kbit/s. */
+  private static final Duration CHUNK_TIMEOUT = Duration.ofMinutes(2);
 
   /** For the server, which parses no response. */
-  static final MethodDescriptor<ReadChunkRequest, InputStream> METHOD = createMethod(new byte[0]);
+  static final MethodDescriptor<ReadChunkRequest, InputStream> METHOD = createMethod(_ -> {});
 
   private Chunks() {}
 
-  /** Reads the response to {@code request} into {@code buffer}, and returns its length. */
-  static int readChunk(Channel channel, ReadChunkRequest request, byte[] buffer) {
+  /** Passes the response to {@code consumer}. A blocking call parses it on the calling thread. */
+  static void readChunk(
+      Channel channel, ReadChunkRequest request, StagingArea.ChunkConsumer consumer)
+      throws IOException {
     CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(CHUNK_TIMEOUT);
-    InputStream chunk =
-        RpcErrors.call(
-            () -> ClientCalls.blockingUnaryCall(channel, createMethod(buffer), options, request));
-    int length = ((ByteArrayInputStream) chunk).available();
-    if (length == 0) {
-      throw new UnavailableException(
-          "file %s on node %s ends at offset %d"
-              .formatted(
-                  request.getSource().getFile().getName(),
-                  request.getSource().getNode(),
-                  request.getOffset()));
+    var consumerFailure = new AtomicReference<@Nullable IOException>();
+    var method =
+        createMethod(
+            chunk -> {
+              try {
+                consumer.consumeChunk(chunk);
+              } catch (IOException e) {
+                consumerFailure.set(e);
+              }
+            });
+    try {
+      RpcErrors.call(() -> ClientCalls.blockingUnaryCall(channel, method, options, request));
+    } catch (TidemarkException e) {
+      if (consumerFailure.get() == null) {
+        throw e;
+      }
     }
-    return length;
+    IOException failure = consumerFailure.get();
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Returns the response with the chunk of {@code file} at {@code offset}. */
@@ -58,15 +73,18 @@ final class Chunks {
     var input = new FileInputStream(file.toFile());
     try {
       long remainingBytes = input.getChannel().position(offset).size() - offset;
-      return new FileChunk(
-          input, Math.clamp(remainingBytes, 0, StagingArea.ChunkReader.MAX_CHUNK_BYTES));
+      if (remainingBytes <= 0) {
+        throw new EOFException("the file ends before offset " + offset);
+      }
+      return new FileChunk(input, (int) Math.min(remainingBytes, MAX_CHUNK_BYTES));
     } catch (IOException | RuntimeException e) {
       input.close();
       throw e;
     }
   }
 
-  private static MethodDescriptor<ReadChunkRequest, InputStream> createMethod(byte[] buffer) {
+  private static MethodDescriptor<ReadChunkRequest, InputStream> createMethod(
+      Consumer<InputStream> consumer) {
     var marshaller =
         new MethodDescriptor.Marshaller<InputStream>() {
           @Override
@@ -76,12 +94,8 @@ final class Chunks {
 
           @Override
           public InputStream parse(InputStream stream) {
-            try {
-              return new ByteArrayInputStream(
-                  buffer, 0, stream.readNBytes(buffer, 0, buffer.length));
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
+            consumer.accept(stream);
+            return InputStream.nullInputStream();
           }
         };
     return MethodDescriptor.newBuilder(

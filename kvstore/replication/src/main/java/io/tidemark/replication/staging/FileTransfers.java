@@ -50,7 +50,7 @@ public final class FileTransfers implements AutoCloseable {
   private static final Duration MIN_GRACE_PERIOD = Duration.ofSeconds(2);
 
   /** Bounds the queue in front of other calls on a slow link. */
-  private static final int MAX_CHUNKS_PER_SOURCE = 4;
+  private static final int MAX_CHUNKS_PER_SOURCE = 3;
 
   private final String localNode;
   private final Function<String, Optional<Channel>> channelResolver;
@@ -202,14 +202,15 @@ public final class FileTransfers implements AutoCloseable {
     var _ = response.whenComplete((_, _) -> RpcErrors.sendResponse(observer, response::get));
   }
 
-  private int readChunk(FileLocation source, long offset, byte[] buffer) {
+  private void readChunk(FileLocation source, long offset, StagingArea.ChunkConsumer consumer)
+      throws IOException {
     var request = ReadChunkRequest.newBuilder().setSource(source).setOffset(offset).build();
     Semaphore permits =
         chunkPermitsBySource.computeIfAbsent(
             source.getNode(), _ -> new Semaphore(MAX_CHUNKS_PER_SOURCE, /* fair= */ true));
     permits.acquireUninterruptibly(); // Every holder has a timeout.
     try {
-      return Chunks.readChunk(getChannel(source.getNode()), request, buffer);
+      Chunks.readChunk(getChannel(source.getNode()), request, consumer);
     } finally {
       permits.release();
     }

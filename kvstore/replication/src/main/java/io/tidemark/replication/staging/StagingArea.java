@@ -48,10 +48,12 @@ public final class StagingArea {
 
   /** Reads from another node. */
   interface ChunkReader {
-    int MAX_CHUNK_BYTES = 1 << 20;
+    /** Passes at least one byte from {@code offset} to {@code consumer}, on the calling thread. */
+    void readChunk(FileLocation source, long offset, ChunkConsumer consumer) throws IOException;
+  }
 
-    /** Reads at least one byte at {@code offset} into {@code buffer}, and returns their number. */
-    int readChunk(FileLocation source, long offset, byte[] buffer);
+  interface ChunkConsumer {
+    void consumeChunk(InputStream chunk) throws IOException;
   }
 
   /** The area's lock guards the mutable fields, except for those of the only writer. */
@@ -75,13 +77,13 @@ public final class StagingArea {
       this.path = path;
     }
 
-    void appendBytes(OutputStream output, byte[] data, int length) throws IOException {
-      for (int offset = 0; offset < length; offset += BUFFER_BYTES) {
-        int count = Math.min(BUFFER_BYTES, length - offset);
-        checksum.update(data, offset, count);
-        output.write(data, offset, count);
+    void appendBytes(OutputStream output, InputStream input) throws IOException {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        checksum.update(buffer, 0, count);
+        output.write(buffer, 0, count);
+        writtenBytes += count;
       }
-      writtenBytes += length;
     }
   }
 
@@ -104,10 +106,7 @@ public final class StagingArea {
   public FileIdentity createFile(InputStream contents) {
     StagedFile staged = allocateFile();
     try (FileOutputStream output = openOutput(staged)) {
-      byte[] buffer = new byte[BUFFER_BYTES];
-      for (int count = contents.read(buffer); count >= 0; count = contents.read(buffer)) {
-        staged.appendBytes(output, buffer, count);
-      }
+      staged.appendBytes(output, contents);
       output.getFD().sync();
     } catch (IOException e) {
       deletePath(staged.path);
@@ -218,10 +217,11 @@ public final class StagingArea {
 
   private void downloadFile(FileIdentity file, StagedFile staged) {
     try (FileOutputStream output = openOutput(staged)) {
-      byte[] buffer = new byte[ChunkReader.MAX_CHUNK_BYTES];
       while (staged.writtenBytes < file.getSizeBytes()) {
-        int count = chunkReader.readChunk(getCurrentSource(staged), staged.writtenBytes, buffer);
-        staged.appendBytes(output, buffer, count);
+        chunkReader.readChunk(
+            getCurrentSource(staged),
+            staged.writtenBytes,
+            chunk -> staged.appendBytes(output, chunk));
       }
       output.getFD().sync();
     } catch (IOException e) {

@@ -46,7 +46,8 @@ class StagingAreaTest {
   }
 
   /** Returns one byte at a time. The node's name selects a fault. */
-  private int readChunk(FileLocation source, long offset, byte[] buffer) {
+  private void readChunk(FileLocation source, long offset, StagingArea.ChunkConsumer consumer)
+      throws IOException {
     reads.add(source.getNode() + "@" + offset);
     if (source.getNode().equals("failing") && offset == 1) {
       throw new UnavailableException("injected failure");
@@ -54,8 +55,8 @@ class StagingAreaTest {
     if (source.getNode().equals("slow")) {
       advanceTime(StagingArea.DOWNLOAD_IDLE_TIMEOUT);
     }
-    buffer[0] = source.getNode().equals("damaged") ? 0 : CONTENTS[(int) offset];
-    return 1;
+    byte[] contents = source.getNode().equals("damaged") ? new byte[CONTENTS.length] : CONTENTS;
+    consumer.consumeChunk(new ByteArrayInputStream(contents, (int) offset, 1));
   }
 
   @Test
