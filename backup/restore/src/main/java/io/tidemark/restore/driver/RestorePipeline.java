@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Moves the records of one attempt through the workers. Not thread-safe. */
 final class RestorePipeline implements AutoCloseable {
@@ -137,11 +138,11 @@ final class RestorePipeline implements AutoCloseable {
     var loadedBytes = new AtomicLong();
     var storedBytes = new AtomicLong();
     listener.onProgress(Stage.LOADING, 0);
-    workers.distributeSlices(
+    workers.loadSlices(
         Slice.planSlices(routes, input.distribution(), sliceBytes),
         cluster.target()::findLeader,
-        (worker, slice) -> {
-          LoadSliceResponse response = loadSlice(worker, slice, input, restoreId);
+        (slice, sender) -> loadSlice(sender, slice, input, restoreId),
+        (slice, response) -> {
           storedBytes.addAndGet(response.getStoredBytes());
           Map<KeyRange, StateChecksum> checksums = new HashMap<>();
           for (int index = 0; index < slice.routes().size(); index++) {
@@ -161,7 +162,10 @@ final class RestorePipeline implements AutoCloseable {
   }
 
   private LoadSliceResponse loadSlice(
-      WorkerClient worker, Slice slice, SortedInput input, Optional<String> restoreId) {
+      Function<LoadSliceRequest.Builder, LoadSliceResponse> sender,
+      Slice slice,
+      SortedInput input,
+      Optional<String> restoreId) {
     KeyRanges ranges = slice.getRanges();
     var request =
         LoadSliceRequest.newBuilder()
@@ -169,7 +173,7 @@ final class RestorePipeline implements AutoCloseable {
     slice.routes().forEach(route -> request.addRoutes(route.toMessage()));
     restoreId.ifPresent(request::setRestoreId);
     try {
-      return workers.loadSlice(worker, request);
+      return sender.apply(request);
     } catch (DamagedBackupException e) {
       throw new DamagedSnapshotException(
           input.snapshotTs(), ranges.getSpan(), requireNonNull(e.getMessage()));

@@ -37,6 +37,11 @@ final class SliceQueue<W> {
     }
   }
 
+  /** Makes every {@link #drainSlices} return after its current slice. */
+  synchronized void clearSlices() {
+    slicesByLeader.clear();
+  }
+
   private synchronized Optional<Assignment<W>> takeSlice(W worker) {
     int ownCount = slicesByLeader.get(worker).size();
     Optional<W> busiestLeader =

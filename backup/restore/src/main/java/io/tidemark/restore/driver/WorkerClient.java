@@ -7,6 +7,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.restore.proto.GetCpuTimeRequest;
 import io.tidemark.restore.proto.OpenSessionRequest;
 import io.tidemark.restore.proto.OpenSessionResponse;
 import io.tidemark.restore.proto.RestoreWorkerGrpc;
@@ -15,6 +16,7 @@ import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** One session on one node. Failures name the node. Thread-safe. */
@@ -24,10 +26,13 @@ final class WorkerClient implements AutoCloseable {
   /** Bounds a stalled disk. Keepalives detect a dead or paused node much sooner. */
   private static final Duration CALL_TIMEOUT = Duration.ofHours(1);
 
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
   private final NodeAddress node;
   private final Channel channel;
   private final Context.CancellableContext sessionContext = Context.ROOT.withCancellation();
-  private final int concurrency;
+  private final OpenSessionResponse session;
+  private final AtomicBoolean hasEnded = new AtomicBoolean();
 
   /** Opens the session. */
   WorkerClient(NodeAddress node, ChannelPool channels, OpenSessionRequest request) {
@@ -39,16 +44,16 @@ final class WorkerClient implements AutoCloseable {
     sessionContext.run(
         () ->
             RestoreWorkerGrpc.newStub(channel)
-                .openSession(request, new FirstResponseObserver<>(response)));
+                .openSession(request, new FirstResponseObserver<>(response, hasEnded)));
     try {
-      this.concurrency = response.join().getConcurrency();
+      this.session = response.join();
     } catch (RuntimeException e) {
       sessionContext.close();
       throw translateFailure(node, e);
     }
   }
 
-  private record FirstResponseObserver<T>(CompletableFuture<T> response)
+  private record FirstResponseObserver<T>(CompletableFuture<T> response, AtomicBoolean hasEnded)
       implements StreamObserver<T> {
     @Override
     public void onNext(T value) {
@@ -57,6 +62,7 @@ final class WorkerClient implements AutoCloseable {
 
     @Override
     public void onError(Throwable failure) {
+      hasEnded.set(true);
       response.completeExceptionally(failure);
     }
 
@@ -71,7 +77,25 @@ final class WorkerClient implements AutoCloseable {
   }
 
   int getConcurrency() {
-    return concurrency;
+    return session.getConcurrency();
+  }
+
+  boolean hasNumberedInputs() {
+    return session.getHasNumberedInputs();
+  }
+
+  /** Returns whether the node answers and still has the session. */
+  boolean probeSession() {
+    try {
+      var _ =
+          callWorker(
+              stub ->
+                  stub.withDeadlineAfter(PROBE_TIMEOUT)
+                      .getCpuTime(GetCpuTimeRequest.getDefaultInstance()));
+      return !hasEnded.get();
+    } catch (UnavailableException _) {
+      return false;
+    }
   }
 
   <T> T callWorker(Function<RestoreWorkerGrpc.RestoreWorkerBlockingStub, T> rpc) {

@@ -27,7 +27,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -36,8 +38,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One session on every reachable node. Each worker holds records that no other has, so the loss of
- * any of them fails the attempt. Thread-safe.
+ * One session on every reachable node. Each worker holds records that no other has. If one is lost,
+ * the others read its files again and load its remaining slices. Thread-safe. See
+ * journal/lost-restore-worker.md.
  */
 final class WorkerPool implements FileScanner, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WorkerPool.class);
@@ -46,14 +49,31 @@ final class WorkerPool implements FileScanner, AutoCloseable {
   /** While one scan waits for storage, another uses the core. */
   private static final int SCANS_PER_CALL_SLOT = 2;
 
+  /** Builds the request for a slice, without the session and the workers, and has it sent. */
+  interface SliceCaller {
+    LoadSliceResponse loadSlice(
+        Slice slice, Function<LoadSliceRequest.Builder, LoadSliceResponse> sender);
+  }
+
   private final String sessionId;
   private final List<WorkerClient> workers;
 
   private final ScanScheduler<WorkerClient> scheduler;
+  private final ScanLedger<WorkerClient> ledger = new ScanLedger<>();
+
+  /** Never empty. Each loss replaces the list with a shorter one. */
+  private volatile List<WorkerClient> liveWorkers;
+
+  /** Workers on which every scanned record is readable. A load must read from all of them. */
+  private volatile List<WorkerClient> sortedWorkers = List.of();
+
+  /** The input of the workers' sorts that is not finished. */
+  private volatile int inputIndex;
 
   private WorkerPool(String sessionId, List<WorkerClient> workers) {
     this.sessionId = sessionId;
     this.workers = workers;
+    this.liveWorkers = workers;
     this.scheduler =
         new ScanScheduler<>(
             workers.stream()
@@ -104,7 +124,7 @@ final class WorkerPool implements FileScanner, AutoCloseable {
 
   /** Returns the number of loads that all workers together run at once. */
   int countCallSlots() {
-    return workers.stream().mapToInt(WorkerClient::getConcurrency).sum();
+    return liveWorkers.stream().mapToInt(WorkerClient::getConcurrency).sum();
   }
 
   @Override
@@ -119,33 +139,107 @@ final class WorkerPool implements FileScanner, AutoCloseable {
 
   @Override
   public ScanResponse scanFiles(ScanRequest scan, int partition, BooleanSupplier isCanceled) {
-    WorkerClient worker = Futures.awaitResult(scheduler.acquireSlot(workers.get(partition)));
+    return callWithRecovery(_ -> scanOnOneWorker(scan, workers.get(partition), isCanceled));
+  }
+
+  private ScanResponse scanOnOneWorker(
+      ScanRequest scan, WorkerClient preferredWorker, BooleanSupplier isCanceled) {
+    WorkerClient worker;
+    do {
+      // The slot of a lost worker is never released.
+      worker = Futures.awaitResult(scheduler.acquireSlot(preferredWorker));
+    } while (!liveWorkers.contains(worker));
     try {
       if (isCanceled.getAsBoolean()) {
         return ScanResponse.getDefaultInstance();
       }
-      return worker.callWorker(
-          stub ->
-              stub.scanFiles(
-                  ScanFilesRequest.newBuilder().setSessionId(sessionId).setScan(scan).build()));
+      var request =
+          ScanFilesRequest.newBuilder()
+              .setSessionId(sessionId)
+              .setScan(scan)
+              .setInputIndex(inputIndex);
+      ScanResponse response = worker.callWorker(stub -> stub.scanFiles(request.build()));
+      ledger.recordScan(worker, scan, response);
+      return response;
     } finally {
       scheduler.releaseSlot(worker);
     }
   }
 
-  /** Returns the response of each worker, by node name. */
+  /**
+   * Repeats {@code call} with the remaining workers for as long as its failure is a lost worker.
+   */
+  private <T> T callWithRecovery(Function<List<WorkerClient>, T> call) {
+    while (true) {
+      List<WorkerClient> callWorkers = liveWorkers;
+      try {
+        return call.apply(callWorkers);
+      } catch (UnavailableException e) {
+        if (Thread.currentThread().isInterrupted() || !removeLostWorkers(callWorkers)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Returns whether one of {@code callWorkers} is lost, and the others can take over its share. */
+  private synchronized boolean removeLostWorkers(List<WorkerClient> callWorkers) {
+    if (liveWorkers.size() == callWorkers.size()
+        && workers.stream().allMatch(WorkerClient::hasNumberedInputs)) {
+      Set<WorkerClient> lostWorkers = ConcurrentHashMap.newKeySet();
+      ConcurrentCalls.runAll(
+          callWorkers,
+          callWorkers.size(),
+          worker -> {
+            if (!worker.probeSession()) {
+              lostWorkers.add(worker);
+            }
+          });
+      if (lostWorkers.size() < callWorkers.size()) {
+        liveWorkers = callWorkers.stream().filter(worker -> !lostWorkers.contains(worker)).toList();
+        for (WorkerClient worker : lostWorkers) {
+          logger.warn(
+              "Node {} is lost; the others take over its share", worker.getNode().getName());
+          worker.close();
+        }
+      }
+    }
+    return liveWorkers.size() < callWorkers.size();
+  }
+
+  /**
+   * Makes every scanned record readable on a live worker, and returns the response of each, by node
+   * name. No scan may run concurrently.
+   */
   Map<String, FinishSortResponse> finishSort() {
+    return callWithRecovery(this::finishSort);
+  }
+
+  private Map<String, FinishSortResponse> finishSort(List<WorkerClient> callWorkers) {
+    for (WorkerClient lostWorker : ledger.listLostWorkers(callWorkers)) {
+      ConcurrentCalls.runAll(
+          ledger.listScans(lostWorker),
+          getConcurrency(),
+          scan -> scan.checkRepetition(scanOnOneWorker(scan.toRequest(), lostWorker, () -> false)));
+      ledger.removeWorker(lostWorker);
+    }
+    int finishedIndex = inputIndex;
+    inputIndex = finishedIndex + 1;
     FinishSortRequest request =
         FinishSortRequest.newBuilder()
             .setSessionId(sessionId)
+            .setInputIndex(finishedIndex)
             .setMaxSampleCount(
                 Math.min(SAMPLES_PER_WORKER, KeyDistribution.MAX_SAMPLE_COUNT / workers.size()))
             .build();
-    return ImmutableMap.copyOf(
-        ConcurrentCalls.mapAll(
-            workers,
-            workers.size(),
-            worker -> Map.entry(worker.getNode().getName(), finishSort(worker, request))));
+    Map<String, FinishSortResponse> responses =
+        ImmutableMap.copyOf(
+            ConcurrentCalls.mapAll(
+                callWorkers,
+                callWorkers.size(),
+                worker -> Map.entry(worker.getNode().getName(), finishSort(worker, request))));
+    sortedWorkers = callWorkers;
+    return responses;
   }
 
   private static FinishSortResponse finishSort(WorkerClient worker, FinishSortRequest request) {
@@ -157,16 +251,52 @@ final class WorkerPool implements FileScanner, AutoCloseable {
   }
 
   /**
-   * Runs {@code loader} once for every slice, in parallel, preferably with the worker that {@code
-   * findLeader} names for it.
+   * Loads every slice, in parallel, preferably on the worker that {@code findLeader} names for it.
+   *
+   * @param consumer receives each slice once, from any thread
    */
-  void distributeSlices(
+  void loadSlices(
       List<Slice> slices,
+      Function<GroupId, String> findLeader,
+      SliceCaller caller,
+      BiConsumer<Slice, LoadSliceResponse> consumer) {
+    Set<Slice> loadedSlices = ConcurrentHashMap.newKeySet();
+    var _ =
+        callWithRecovery(
+            callWorkers -> {
+              if (!callWorkers.equals(sortedWorkers)) {
+                var _ = finishSort(callWorkers);
+              }
+              distributeSlices(
+                  slices.stream().filter(slice -> !loadedSlices.contains(slice)).toList(),
+                  callWorkers,
+                  findLeader,
+                  (worker, slice) -> {
+                    LoadSliceResponse response =
+                        caller.loadSlice(slice, request -> sendLoad(worker, callWorkers, request));
+                    loadedSlices.add(slice);
+                    consumer.accept(slice, response);
+                  });
+              return callWorkers;
+            });
+  }
+
+  private LoadSliceResponse sendLoad(
+      WorkerClient worker, List<WorkerClient> callWorkers, LoadSliceRequest.Builder request) {
+    request.setSessionId(sessionId);
+    callWorkers.forEach(peer -> request.addWorkers(peer.getNode()));
+    return worker.callWorker(stub -> stub.loadSlice(request.build()));
+  }
+
+  /** After an {@link UnavailableException}, it lets the running loads end, to keep their work. */
+  private static void distributeSlices(
+      List<Slice> slices,
+      List<WorkerClient> callWorkers,
       Function<GroupId, String> findLeader,
       BiConsumer<WorkerClient, Slice> loader) {
     Map<String, WorkerClient> workersByName =
-        Maps.uniqueIndex(workers, worker -> worker.getNode().getName());
-    Iterator<WorkerClient> substitutes = Iterators.cycle(workers);
+        Maps.uniqueIndex(callWorkers, worker -> worker.getNode().getName());
+    Iterator<WorkerClient> substitutes = Iterators.cycle(callWorkers);
     var queue =
         new SliceQueue<>(
             Multimaps.index(
@@ -175,20 +305,24 @@ final class WorkerPool implements FileScanner, AutoCloseable {
                     workersByName.getOrDefault(
                         findLeader.apply(slice.mainGroup()), substitutes.next())));
     List<WorkerClient> callSlots =
-        workers.stream()
+        callWorkers.stream()
             .flatMap(worker -> Collections.nCopies(worker.getConcurrency(), worker).stream())
             .toList();
+    Queue<UnavailableException> failures = new ConcurrentLinkedQueue<>();
     ConcurrentCalls.runAll(
         callSlots,
         callSlots.size(),
-        worker -> queue.drainSlices(worker, slice -> loader.accept(worker, slice)));
-  }
-
-  /** Completes {@code request} with the session, and sends it to {@code worker}. */
-  LoadSliceResponse loadSlice(WorkerClient worker, LoadSliceRequest.Builder request) {
-    request.setSessionId(sessionId);
-    workers.forEach(peer -> request.addWorkers(peer.getNode()));
-    return worker.callWorker(stub -> stub.loadSlice(request.build()));
+        worker -> {
+          try {
+            queue.drainSlices(worker, slice -> loader.accept(worker, slice));
+          } catch (UnavailableException e) {
+            failures.add(e);
+            queue.clearSlices();
+          }
+        });
+    if (!failures.isEmpty()) {
+      throw failures.element();
+    }
   }
 
   @Override

@@ -67,7 +67,10 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
               session.close();
             });
     observer.onNext(
-        OpenSessionResponse.newBuilder().setConcurrency(session.getConcurrency()).build());
+        OpenSessionResponse.newBuilder()
+            .setConcurrency(session.getConcurrency())
+            .setHasNumberedInputs(true)
+            .build());
   }
 
   private synchronized WorkerSession addSession(OpenSessionRequest request) {
@@ -82,14 +85,12 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
 
   @Override
   public void scanFiles(ScanFilesRequest request, StreamObserver<ScanResponse> observer) {
-    RpcErrors.sendResponse(
-        observer, () -> getSession(request.getSessionId()).scanFiles(request.getScan()));
+    RpcErrors.sendResponse(observer, () -> getSession(request.getSessionId()).scanFiles(request));
   }
 
   @Override
   public void finishSort(FinishSortRequest request, StreamObserver<FinishSortResponse> observer) {
-    RpcErrors.sendResponse(
-        observer, () -> getSession(request.getSessionId()).finishSort(request.getMaxSampleCount()));
+    RpcErrors.sendResponse(observer, () -> getSession(request.getSessionId()).finishSort(request));
   }
 
   @Override

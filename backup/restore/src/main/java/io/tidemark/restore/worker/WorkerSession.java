@@ -1,6 +1,5 @@
 package io.tidemark.restore.worker;
 
-import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.IncarnationId;
@@ -13,19 +12,18 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockCompression;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.Records;
+import io.tidemark.restore.proto.FinishSortRequest;
 import io.tidemark.restore.proto.FinishSortResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;
 import io.tidemark.restore.proto.LoadSliceResponse;
 import io.tidemark.restore.proto.OpenSessionRequest;
 import io.tidemark.restore.proto.ReadPageRequest;
 import io.tidemark.restore.proto.ReadPageResponse;
-import io.tidemark.restore.proto.ScanRequest;
+import io.tidemark.restore.proto.ScanFilesRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.scan.LocalFileScanner;
-import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.KeySample;
 import io.tidemark.restore.sort.SortResources;
-import io.tidemark.restore.sort.VersionPolicy;
 import io.tidemark.runtime.concurrent.ThreadPool;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
@@ -41,8 +39,7 @@ final class WorkerSession implements AutoCloseable {
   private final SortResources resources;
   private final ObjectStore store;
   private final Encryption encryption;
-  private final ExternalSorter sorter;
-  private final LocalFileScanner scanner;
+  private final SortedInputs inputs;
   private final ThreadPool loadPool;
 
   private WorkerSession(
@@ -53,9 +50,12 @@ final class WorkerSession implements AutoCloseable {
     this.resources = resources;
     this.store = store;
     this.encryption = encryption;
-    this.sorter = new ExternalSorter(resources, VersionPolicy.NEWEST);
-    this.scanner =
-        new LocalFileScanner(store, incarnation, encryption, resources, sorter::addSequence);
+    this.inputs =
+        new SortedInputs(
+            resources,
+            sorter ->
+                new LocalFileScanner(
+                    store, incarnation, encryption, resources, sorter::addSequence));
     this.loadPool = new ThreadPool("restore-load", getConcurrency());
   }
 
@@ -85,19 +85,22 @@ final class WorkerSession implements AutoCloseable {
     return resources.threadCount() + WAITING_LOADER_COUNT;
   }
 
-  ScanResponse scanFiles(ScanRequest request) {
-    return scanner.scanFiles(request, /* partition= */ 0, /* isCanceled= */ () -> false);
+  ScanResponse scanFiles(ScanFilesRequest request) {
+    return inputs
+        .getScanner(request.getInputIndex())
+        .scanFiles(request.getScan(), /* partition= */ 0, /* isCanceled= */ () -> false);
   }
 
-  FinishSortResponse finishSort(int maxSampleCount) {
+  FinishSortResponse finishSort(FinishSortRequest request) {
     return loadPool.runTask(
         () -> {
-          if (!sorter.consolidateNextRound()) {
+          if (!inputs.sortNextRound(request.getInputIndex())) {
             return FinishSortResponse.getDefaultInstance();
           }
           return FinishSortResponse.newBuilder()
               .setIsSorted(true)
-              .addAllSamples(KeySample.encodeSamples(sorter.listSamples(), maxSampleCount))
+              .addAllSamples(
+                  KeySample.encodeSamples(inputs.listSamples(), request.getMaxSampleCount()))
               .setAvailableDiskBytes(resources.diskReserve().measureAvailableBytes())
               .build();
         });
@@ -112,8 +115,7 @@ final class WorkerSession implements AutoCloseable {
   }
 
   Iterator<byte[]> readBlocks(ReadPageRequest request) {
-    KeyRanges ranges = KeyRanges.fromMessages(request.getRangesList());
-    return Iterators.concat(Iterators.transform(ranges.iterator(), sorter::readBlocks));
+    return inputs.readBlocks(KeyRanges.fromMessages(request.getRangesList()));
   }
 
   ReadPageResponse readPage(ReadPageRequest request) {
@@ -135,8 +137,7 @@ final class WorkerSession implements AutoCloseable {
   @Override
   public void close() {
     loadPool.close();
-    scanner.close();
-    sorter.close();
+    inputs.close();
     store.close();
   }
 }
