@@ -313,7 +313,8 @@ public final class Node implements Closeable {
   private RegionMover startMover(PeerLeaderCaller caller) {
     var targetClient = new MoveTargetClient(caller, config.store().electionTimeout());
     var mover =
-        new RegionMover(targetClient, client::fetchTimestamp, config.store().fileMoveBytes());
+        new RegionMover(
+            targetClient, fileStager, client::fetchTimestamp, config.store().fileMoveBytes());
     parts.register(mover::close);
     PeriodicTask resumeTask =
         PeriodicTask.start(

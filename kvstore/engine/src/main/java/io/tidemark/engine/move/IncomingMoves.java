@@ -82,7 +82,7 @@ public final class IncomingMoves {
     if (!movesById.containsKey(id)) {
       reserveRange(region);
     }
-    if (!page.getFile().isEmpty()) {
+    if (!page.getFile().isEmpty() || page.hasAttachmentChecksum()) {
       importFile(page, position, existingFile);
     }
     for (MoveSection section : page.getSectionsList()) {
@@ -147,8 +147,7 @@ public final class IncomingMoves {
   private void importFile(MovePage page, Position position, Optional<Path> existingFile) {
     MoveStage stage = page.getStart().getStage();
     if (position.stage().getNumber() <= stage.getNumber()) {
-      data.importFile(
-          KeyRange.fromMessage(page.getRegion().getRange()), stage, page.getFile(), existingFile);
+      data.importFile(page, existingFile);
     }
   }
 

@@ -112,13 +112,16 @@ public final class RegionData {
   }
 
   /** Stores a file of versions. It may repeat rows, but none of a stage that has been completed. */
-  void importFile(
-      KeyRange range, MoveStage stage, ByteString contents, Optional<Path> existingFile) {
-    if (stage == MoveStage.LATEST_VERSIONS) {
-      storage.ingestFile(Table.LATEST, KeyRanges.of(range), contents, existingFile);
+  void importFile(MovePage page, Optional<Path> existingFile) {
+    KeyRange range = KeyRange.fromMessage(page.getRegion().getRange());
+    boolean isLatest = page.getStart().getStage() == MoveStage.LATEST_VERSIONS;
+    Table table = isLatest ? Table.LATEST : Table.HISTORY;
+    KeyRanges rowKeys = KeyRanges.of(isLatest ? range : ExpiringRows.encodeRange(range));
+    if (page.hasAttachmentChecksum()) {
+      storage.ingestAttachment(
+          table, rowKeys, existingFile.orElseThrow(), page.getAttachmentChecksum());
     } else {
-      storage.ingestFile(
-          Table.HISTORY, KeyRanges.of(ExpiringRows.encodeRange(range)), contents, existingFile);
+      storage.ingestFile(table, rowKeys, page.getFile(), existingFile);
     }
   }
 

@@ -19,7 +19,7 @@ import java.util.concurrent.locks.ReentrantLock;
 final class ImportBudget {
   private static final long MAX_BYTES_PER_SECOND = 32 << 20;
 
-  /** Each waiting file is on the heap. */
+  /** Each waiting file takes space on the heap, or on the disks of the replicas. */
   private static final int MAX_WAITING_FILES = 8;
 
   private static final Counter FILE_BYTES =

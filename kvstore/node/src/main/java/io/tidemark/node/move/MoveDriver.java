@@ -1,5 +1,6 @@
 package io.tidemark.node.move;
 
+import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -16,6 +17,7 @@ import io.tidemark.engine.proto.OutgoingMove;
 import io.tidemark.engine.proto.ReleaseRegion;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.ingest.FileStager;
 import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.runtime.concurrent.Deadlines;
 import java.util.Iterator;
@@ -33,7 +35,13 @@ final class MoveDriver {
   static final int PAGE_BYTES = 512 << 10;
 
   /** Commits wait behind a file in the Raft log. Compressed, it is about half as large. */
-  private static final int FILE_BYTES = 4 << 20;
+  private static final int INLINE_FILE_BYTES = 4 << 20;
+
+  /**
+   * The rows of a file and the file itself are on the heap, for up to three moves of each group.
+   */
+  private static final int STAGED_FILE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, INLINE_FILE_BYTES, 64 << 20);
 
   private static final Counter MOVES =
       Counter.builder()
@@ -48,6 +56,7 @@ final class MoveDriver {
 
   private final HostedGroup source;
   private final MoveTargetClient targetClient;
+  private final FileStager stager;
   private final LongSupplier timestampSource;
   private final Semaphore fileMovePermits;
   private final long fileMoveBytes;
@@ -59,12 +68,14 @@ final class MoveDriver {
   MoveDriver(
       HostedGroup source,
       MoveTargetClient targetClient,
+      FileStager stager,
       LongSupplier timestampSource,
       Semaphore fileMovePermits,
       long fileMoveBytes) {
     this.fileMoveBytes = fileMoveBytes;
     this.fileMovePermits = fileMovePermits;
     this.source = source;
+    this.stager = stager;
     this.targetClient = targetClient;
     this.timestampSource = timestampSource;
   }
@@ -137,7 +148,12 @@ final class MoveDriver {
     }
     try {
       int rowBytes = (int) Math.min(PAGE_BYTES, fileMoveBytes / 4);
-      return sendPages(move, start, new PageLimits(rowBytes, Math.min(FILE_BYTES, rowBytes * 32)));
+      // A threshold of a few KiB, as in fault tests, also gives a small region several files.
+      int fileBytes =
+          rowBytes < PAGE_BYTES
+              ? Math.min(INLINE_FILE_BYTES, rowBytes * 32)
+              : (stager.isEnabled() ? STAGED_FILE_BYTES : INLINE_FILE_BYTES);
+      return sendPages(move, start, new PageLimits(rowBytes, fileBytes));
     } finally {
       fileMovePermits.release();
     }
@@ -150,7 +166,16 @@ final class MoveDriver {
     Iterator<Command> commands = source.getStore().readMoveCommands(move, start, limits);
     while (commands.hasNext()) {
       MovePage page = commands.next().getImportMovePage();
-      targetClient.importPage(target, page);
+      ByteString file = page.getFile();
+      if (!file.isEmpty() && stager.isEnabled()) {
+        stager.stageFile(
+            target,
+            file.newInput(),
+            file.size(),
+            location -> targetClient.importStagedPage(target, page, location));
+      } else {
+        targetClient.importPage(target, page);
+      }
       position = page.getEnd();
     }
     return position;

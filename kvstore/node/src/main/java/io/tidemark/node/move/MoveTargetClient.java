@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.FileLocation;
 import io.tidemark.engine.proto.MovePage;
 import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.node.proto.ImportPageRequest;
@@ -42,8 +43,23 @@ public final class MoveTargetClient {
    * answers an empty request is too large for the link, and gets twice the time.
    */
   void importPage(GroupId target, MovePage page) {
-    ImportPageRequest request = PageCodec.encodeRequest(target, page);
-    Duration timeout = page.getFile().isEmpty() ? attemptTimeout : FILE_TIMEOUT;
+    importPage(
+        PageCodec.encodeRequest(target, page),
+        page.getFile().isEmpty() ? attemptTimeout : FILE_TIMEOUT);
+  }
+
+  /** As {@link #importPage(GroupId, MovePage)}, with the page's file staged at {@code source}. */
+  void importStagedPage(GroupId target, MovePage page, FileLocation source) {
+    MovePage stagedPage =
+        page.toBuilder().clearFile().setAttachmentChecksum(source.getFile().getChecksum()).build();
+    importPage(
+        PageCodec.encodeRequest(target, stagedPage).toBuilder().setStagedFile(source).build(),
+        FILE_TIMEOUT);
+  }
+
+  private void importPage(ImportPageRequest request, Duration firstTimeout) {
+    var target = new GroupId(request.getGroup());
+    Duration timeout = firstTimeout;
     while (true) {
       var hasTimedOut = new AtomicBoolean();
       try {

@@ -2,6 +2,7 @@ package io.tidemark.node.move;
 
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.proto.FileLocation;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.CommandResult;
@@ -40,7 +41,7 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
         () -> {
           HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
           if (request.hasPage()) {
-            replicatePage(group, PageCodec.decodePage(request));
+            replicatePage(group, PageCodec.decodePage(request), request.getStagedFile());
           }
           return GroupAdminResponse.getDefaultInstance();
         });
@@ -62,16 +63,19 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
         redirect -> ListClaimsResponse.newBuilder().setRedirect(redirect).build());
   }
 
-  private void replicatePage(HostedGroup group, MovePage page) {
+  private void replicatePage(HostedGroup group, MovePage page, FileLocation stagedFile) {
     var command = Command.newBuilder().setImportMovePage(page);
     int fileBytes = page.getFile().size();
-    if (fileBytes == 0) {
+    ImportBudget budget = budgets.computeIfAbsent(group.getId(), _ -> new ImportBudget());
+    if (page.hasAttachmentChecksum()) {
+      budget.runWithinBudget(
+          Math.toIntExact(stagedFile.getFile().getSizeBytes()),
+          () -> group.executeFileCommand(command, stagedFile));
+    } else if (fileBytes == 0) {
       group.executeCommand(command, ProposalPriority.IMMEDIATE);
     } else {
-      budgets
-          .computeIfAbsent(group.getId(), _ -> new ImportBudget())
-          .runWithinBudget(
-              fileBytes, () -> fileReplicator.replicateCommand(group, command, fileBytes));
+      budget.runWithinBudget(
+          fileBytes, () -> fileReplicator.replicateCommand(group, command, fileBytes));
     }
     if (page.hasHandoff()) {
       installListener.run();

@@ -10,6 +10,7 @@ import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.OutgoingMove;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.ingest.FileStager;
 import io.tidemark.runtime.concurrent.Futures;
 import java.time.Duration;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class RegionMover implements AutoCloseable {
   private record MoveId(GroupId source, long sequence) {}
 
   private final MoveTargetClient targetClient;
+  private final FileStager stager;
   private final LongSupplier timestampSource;
   private final long fileMoveBytes;
   private final Map<GroupId, Semaphore> fileMovePermits = new ConcurrentHashMap<>();
@@ -51,9 +53,13 @@ public final class RegionMover implements AutoCloseable {
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("move-", 0).factory());
 
   public RegionMover(
-      MoveTargetClient targetClient, LongSupplier timestampSource, long fileMoveBytes) {
+      MoveTargetClient targetClient,
+      FileStager stager,
+      LongSupplier timestampSource,
+      long fileMoveBytes) {
     this.fileMoveBytes = fileMoveBytes;
     this.targetClient = targetClient;
+    this.stager = stager;
     this.timestampSource = timestampSource;
   }
 
@@ -129,7 +135,7 @@ public final class RegionMover implements AutoCloseable {
         fileMovePermits.computeIfAbsent(
             source.getId(), _ -> new Semaphore(MAX_FILE_MOVES_PER_GROUP, /* fair= */ true));
     try {
-      new MoveDriver(source, targetClient, timestampSource, permits, fileMoveBytes)
+      new MoveDriver(source, targetClient, stager, timestampSource, permits, fileMoveBytes)
           .completeMove(move, () -> installation.complete(null));
     } catch (RuntimeException e) {
       if (source.isLeader()) {

@@ -191,6 +191,7 @@ class RegionMoveTest {
     var mover =
         new RegionMover(
             new MoveTargetClient(caller, InProcessCluster.TIMEOUT),
+            cluster.getNode("node-1").getFileStager(),
             () -> {
               throw new TidemarkException("the client is closed");
             },
