@@ -144,8 +144,27 @@ public final class CheckpointRepairer {
     Backup base =
         openWindow(
             lost.copy().filter(copy -> copy.publication().isPresent()).orElseGet(this::deriveBase));
-    Checkpoint origin = lost.copy().orElse(base.checkpoint());
     var log = LogBounds.surveyLog(base);
+    Plan plan = planWithinBounds(lost, base, log);
+    return log.uncheckedBoundary()
+        .map(boundary -> planWithinBounds(lost, base, log.withForkBoundary(boundary)))
+        .filter(checked -> checked.checkpoint().getBaselineTs() < plan.checkpoint().getBaselineTs())
+        .map(checked -> omitUncheckedTimes(checked, plan.checkpoint().getBaselineTs()))
+        .orElse(plan);
+  }
+
+  private static Plan omitUncheckedTimes(Plan checked, long possibleTs) {
+    List<String> omissions = new ArrayList<>(checked.omissions());
+    omissions.add(
+        "a group has restarted without a leader, and the log does not show whether the times from %s to %s lack part of a transaction; a running cluster uploads that evidence within a minute"
+            .formatted(
+                Timestamps.format(checked.checkpoint().getBaselineTs()),
+                Timestamps.format(possibleTs)));
+    return new Plan(checked.lost(), checked.checkpoint(), checked.window(), omissions);
+  }
+
+  private Plan planWithinBounds(LostCheckpoint lost, Backup base, LogBounds log) {
+    Checkpoint origin = lost.copy().orElse(base.checkpoint());
     // Only a task that continues needs the last offsets, and a fork ends it.
     Map<GroupId, OffsetRange> streams =
         lost.copy().isPresent() && log.forkBoundary().isEmpty()

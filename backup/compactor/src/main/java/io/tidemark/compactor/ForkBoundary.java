@@ -28,11 +28,15 @@ final class ForkBoundary {
     this.minPosition = minPosition;
   }
 
-  /** Adds the lineages of the next segment. The segments of a combined object have one name. */
-  void addSegment(String name, Map<GroupId, Lineage> lineages) {
+  /**
+   * Adds the lineages of the next segment. The segments of a combined object have one name.
+   *
+   * @param lostRejoinTs the forked group's last leaderless rejoin, if the segment's report has one
+   */
+  void addSegment(String name, Map<GroupId, Lineage> lineages, long lostRejoinTs) {
     lineages.forEach(detector::recordLineage);
     if (name.compareTo(minPosition) >= 0) {
-      if (conflictName == null && detector.findFork().isPresent()) {
+      if (conflictName == null && (detector.findFork().isPresent() || lostRejoinTs > lastValidTs)) {
         conflictName = name;
       }
       // A group that loses entries gets a new leader, whether or not its lineages conflict.

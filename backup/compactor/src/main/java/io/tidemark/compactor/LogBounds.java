@@ -20,6 +20,7 @@ import io.tidemark.catalog.Backup;
 import io.tidemark.coverage.ForkDetector;
 import io.tidemark.restore.proof.LogProof;
 import io.tidemark.storage.ObjectSummary;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -41,6 +43,7 @@ import java.util.stream.Stream;
  * @param storedOffsets the offsets of the intact segments and the compacted logs
  * @param lineages the longest lineages, or after a fork those of the checkpoint
  * @param forkBoundary present after a fork
+ * @param uncheckedBoundary present if reports omit dependencies that could reveal an earlier fork
  */
 record LogBounds(
     List<String> problems,
@@ -48,7 +51,8 @@ record LogBounds(
     Map<GroupId, OffsetRange> streams,
     Map<GroupId, RangeSet<Long>> storedOffsets,
     Map<GroupId, Lineage> lineages,
-    Optional<ForkBoundary> forkBoundary) {
+    Optional<ForkBoundary> forkBoundary,
+    Optional<ForkBoundary> uncheckedBoundary) {
   private static final int MAX_CONCURRENT_READS = 64;
 
   private record Segment(String name, SegmentFooter footer) {}
@@ -78,6 +82,7 @@ record LogBounds(
     Map<GroupId, Lineage> publishedLineages = backup.getPublication().lineages();
     publishedLineages.forEach(forkDetector::recordLineage);
     long maxTs = getMaintainedTs(backup);
+    long lastRejoinTs = 0;
     Queue<String> problems = new ConcurrentLinkedQueue<>();
     var proof =
         new LogProof(
@@ -102,6 +107,7 @@ record LogBounds(
         for (StreamFlushMessage stream : footer.getReport().getStreamsList()) {
           firstOffsets.merge(new GroupId(stream.getGroup()), stream.getFirstOffset(), Math::min);
           maxTs = Math.max(maxTs, stream.getClosedTs());
+          lastRejoinTs = Math.max(lastRejoinTs, stream.getRejoinTs());
           for (var released : stream.getAddedReleasedRegionsList()) {
             maxTs = Math.max(maxTs, released.getResolvedTs());
           }
@@ -111,15 +117,33 @@ record LogBounds(
     if (proof.hasOpenGap()) {
       problems.add(proof.describeMissingSegment());
     }
+    // Reports list a dependency only after the announcement, when a proof may have passed its time.
+    long announcedTs = lastRejoinTs;
+    Optional<ForkDetector.Fork> fork =
+        Stream.of(
+                forkDetector.findFork(),
+                proof.findFork().filter(found -> found.lastValidTs() < announcedTs))
+            .flatMap(Optional::stream)
+            .min(Comparator.comparingLong(ForkDetector.Fork::lastValidTs));
+    long maxUncheckedTs = fork.map(ForkDetector.Fork::lastValidTs).orElse(Long.MAX_VALUE);
     return new LogBounds(
         List.copyOf(problems),
         maxTs,
         Maps.transformValues(firstOffsets, offset -> new OffsetRange(offset, offset)),
         storedOffsets,
-        forkDetector.findFork().isPresent()
-            ? publishedLineages
-            : forkDetector.extendLineages(publishedLineages),
-        forkDetector.findFork().map(fork -> findForkBoundary(backup, state, fork.lastValidTs())));
+        fork.isPresent() ? publishedLineages : forkDetector.extendLineages(publishedLineages),
+        fork.map(
+            found -> findForkBoundary(backup, state, found.lastValidTs(), found.group()::equals)),
+        proof.findFirstUncheckedTs().stream()
+            .filter(uncheckedTs -> uncheckedTs < maxUncheckedTs)
+            .mapToObj(uncheckedTs -> findForkBoundary(backup, state, uncheckedTs, _ -> false))
+            .findAny());
+  }
+
+  /** Returns these bounds for a log that has forked at {@code boundary}. */
+  LogBounds withForkBoundary(ForkBoundary boundary) {
+    return new LogBounds(
+        problems, maxTs, streams, storedOffsets, lineages, Optional.of(boundary), Optional.empty());
   }
 
   /** Returns each stream from its first offset up to the first hole after {@code recorded}. */
@@ -148,7 +172,8 @@ record LogBounds(
   }
 
   /** It reads the footers again, because only their end shows which times precede the fork. */
-  private static ForkBoundary findForkBoundary(Backup backup, ReplayState state, long lastValidTs) {
+  private static ForkBoundary findForkBoundary(
+      Backup backup, ReplayState state, long lastValidTs, Predicate<GroupId> hasForked) {
     var boundary =
         new ForkBoundary(
             lastValidTs,
@@ -157,11 +182,19 @@ record LogBounds(
         .getLineagesMap()
         .forEach(
             (group, lineage) ->
-                boundary.addSegment("", Map.of(new GroupId(group), Lineage.fromMessage(lineage))));
+                boundary.addSegment(
+                    "", Map.of(new GroupId(group), Lineage.fromMessage(lineage)), 0));
     try (Stream<Segment> segments = streamSegments(backup, _ -> {})) {
       segments.forEachOrdered(
           segment ->
-              boundary.addSegment(segment.name(), SegmentFooters.getLineages(segment.footer())));
+              boundary.addSegment(
+                  segment.name(),
+                  SegmentFooters.getLineages(segment.footer()),
+                  segment.footer().getReport().getStreamsList().stream()
+                      .filter(stream -> hasForked.test(new GroupId(stream.getGroup())))
+                      .mapToLong(StreamFlushMessage::getRejoinTs)
+                      .max()
+                      .orElse(0)));
     }
     return boundary;
   }

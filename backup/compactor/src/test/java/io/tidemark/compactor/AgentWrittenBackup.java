@@ -18,6 +18,8 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.Decision;
+import io.tidemark.api.feed.Dependency;
+import io.tidemark.api.feed.DependencyCheck;
 import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.OffsetRange;
@@ -86,6 +88,10 @@ final class AgentWrittenBackup {
 
     /** The only epoch of the group's lineage, whose index is the time since the start, or null. */
     Lineage.LeaderEpoch epoch;
+
+    List<Dependency> dependencies = List.of();
+    long dependencyListingTs;
+    long rejoinTs;
 
     private Group(int number, RegionSet regions) {
       this(number, regions, /* firstOffset= */ 0);
@@ -169,17 +175,20 @@ final class AgentWrittenBackup {
           List.of(
               new WatermarkWithLocks(
                   new Watermark(
-                      id,
-                      getOffsets().last(),
-                      nowTs,
-                      task.startTs(),
-                      regions,
-                      List.of(),
-                      List.of(),
-                      releasedRegions,
-                      epoch == null
-                          ? Lineage.UNTRACKED
-                          : new Lineage(nowTs - START_TS, nowTs, List.of(epoch))),
+                          id,
+                          getOffsets().last(),
+                          nowTs,
+                          task.startTs(),
+                          regions,
+                          List.of(),
+                          List.of(),
+                          releasedRegions,
+                          epoch == null
+                              ? Lineage.UNTRACKED
+                              : new Lineage(nowTs - START_TS, nowTs, List.of(epoch)),
+                          dependencies,
+                          new DependencyCheck(rejoinTs, 0, 0))
+                      .omitDependenciesAfter(dependencyListingTs),
                   openLocks)));
       Segment segment = run.sealSegment((_, offsets, _) -> readChanges(offsets));
       return new Upload(

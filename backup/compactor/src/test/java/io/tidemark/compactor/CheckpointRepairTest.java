@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.feed.Lineage.LeaderEpoch;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
@@ -134,6 +136,59 @@ class CheckpointRepairTest extends MaintenanceFixture {
 
     createRepairer().applyRepair(createRepairer().planRepair().orElseThrow().discardOmissions());
     assertThat(source.openBackup().getCheckpointTs()).isEqualTo(publishedTs);
+  }
+
+  @Test
+  void timesAfterARejoinAreRefusedWhileAReportOmitsAnEarlierDependency() {
+    long publishedTs = writeLogWithADependencyAcrossARejoin(/* isLost= */ true);
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    assertThatThrownBy(this::repairCheckpoint).hasMessageContaining("restarted without a leader");
+
+    createRepairer().applyRepair(createRepairer().planRepair().orElseThrow().discardOmissions());
+    assertThat(source.openBackup().getCheckpointTs()).isEqualTo(publishedTs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dependencyThatIsListedLaterDecidesTheTimesAfterARejoin(boolean isLost) {
+    long publishedTs = writeLogWithADependencyAcrossARejoin(isLost);
+    source.highGroup.dependencyListingTs = source.lowGroup.rejoinTs;
+    source.advanceTime(Duration.ofSeconds(1));
+    source.finishUpload(source.highGroup.sealSegment());
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    repairCheckpoint();
+
+    assertThat(source.openBackup().getCheckpointTs())
+        .isEqualTo(isLost ? publishedTs : source.lowGroup.rejoinTs);
+  }
+
+  /**
+   * The high group omits its dependency on an unreported entry of the low group, which then
+   * announces a rejoin. Returns the published time.
+   */
+  private long writeLogWithADependencyAcrossARejoin(boolean isLost) {
+    source.lowGroup.epoch = new LeaderEpoch(1, 0);
+    source.highGroup.epoch = new LeaderEpoch(1, 0);
+    source.runWorkload(2, 2);
+    long publishedTs = source.openBackup().getCheckpointTs();
+    long entryIndex = publishedTs - AgentWrittenBackup.START_TS + 1;
+    source.highGroup.dependencies =
+        List.of(
+            new Dependency(
+                new Dependency.GroupEpoch(new GroupId(1), 1),
+                entryIndex,
+                publishedTs,
+                publishedTs + 1));
+    source.highGroup.commitWrite("z-half-of-a-payment");
+    source.advanceTime(Duration.ofSeconds(1));
+    AgentWrittenBackup.Upload upload = source.highGroup.sealSegment();
+    source.finishUpload(upload);
+    source.lowGroup.epoch = new LeaderEpoch(2, isLost ? entryIndex : entryIndex + 1);
+    source.lowGroup.rejoinTs = upload.closedTs();
+    source.finishUpload(source.lowGroup.sealSegment());
+    return publishedTs;
   }
 
   /** Returns the time of the low group's last flush, which the high group has not reached. */

@@ -36,11 +36,17 @@ public final class ForkDetector {
    */
   private final Table<GroupId, Long, Dependency> pendingDependencies = HashBasedTable.create();
 
+  private final DependencyAudit audit = new DependencyAudit();
   private @Nullable Fork earliestFork;
 
   public void recordWatermark(Watermark watermark) {
     recordLineage(watermark.group(), watermark.lineage());
     watermark.dependencies().forEach(this::recordDependency);
+    audit.recordWatermark(watermark);
+  }
+
+  public DependencyAudit getAudit() {
+    return audit;
   }
 
   public void recordLineage(GroupId group, Lineage lineage) {
@@ -50,10 +56,12 @@ public final class ForkDetector {
       recordFork(group, lastValidTs);
     } else if (lineage.isTracked() && lineage.index() > longest.index()) {
       longestLineages.put(group, lineage);
-      pendingDependencies
-          .row(group)
-          .values()
-          .removeIf(dependency -> tryCheckDependency(dependency, lineage));
+      if (pendingDependencies.containsRow(group)) {
+        pendingDependencies
+            .row(group)
+            .values()
+            .removeIf(dependency -> tryCheckDependency(dependency, lineage));
+      }
     }
   }
 

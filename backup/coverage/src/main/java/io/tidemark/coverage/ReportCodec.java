@@ -11,6 +11,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.feed.Dependency;
+import io.tidemark.api.feed.DependencyCheck;
 import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.Lineage;
@@ -116,6 +117,9 @@ public final class ReportCodec {
         .setClosedTs(watermark.closedTs())
         .setRetentionTs(watermark.retentionTs())
         .setLineage(watermark.lineage().toMessage())
+        .setRejoinTs(watermark.dependencyCheck().rejoinTs())
+        .setFirstOmittedTs(watermark.dependencyCheck().firstOmittedTs())
+        .setLastOmittedTs(watermark.dependencyCheck().lastOmittedTs())
         .addAllRemovedDependencies(
             Lists.transform(listRemovedDependencies(base, watermark), Dependency::toMessage))
         .addAllAddedDependencies(
@@ -167,7 +171,9 @@ public final class ReportCodec {
                 Lists.transform(
                     message.getAddedReleasedRegionsList(), FinalWatermark::fromMessage)),
             Lineage.fromMessage(message.getLineage()),
-            decodeDependencies(message, base)));
+            decodeDependencies(message, base),
+            new DependencyCheck(
+                message.getRejoinTs(), message.getFirstOmittedTs(), message.getLastOmittedTs())));
   }
 
   private static List<Dependency> listRemovedDependencies(Watermark base, Watermark watermark) {
@@ -209,6 +215,9 @@ public final class ReportCodec {
   }
 
   private static <T> List<T> applyDifference(List<T> elements, List<T> removed, List<T> added) {
+    if (removed.isEmpty() && added.isEmpty()) {
+      return elements;
+    }
     List<T> result = subtract(elements, removed);
     result.addAll(added);
     return result;

@@ -16,6 +16,8 @@ import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.FlushReportMessage;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +75,24 @@ class DependencyReportTest {
     assertThat(
             ReportCodec.decodeReport(delta, parent).streams().getFirst().watermark().dependencies())
         .isEqualTo(report.streams().getFirst().watermark().dependencies());
+  }
+
+  @Test
+  void healthyReportHasTheSameSizeForAnyNumberOfDependencies() {
+    List<Integer> sizes =
+        IntStream.of(1, 3000)
+            .mapToObj(
+                count ->
+                    LongStream.range(0, count).mapToObj(id -> createDependency(id, 5)).toList())
+            .map(dependencies -> createReport(2, Lineage.UNTRACKED, dependencies))
+            .map(report -> report.streams().getFirst().watermark().omitDependenciesAfter(99))
+            .map(
+                watermark ->
+                    new FlushReport(INCARNATION, "n", 1, 0, List.of(new StreamFlush(0, watermark))))
+            .map(report -> ReportCodec.encodeReport(report, null).getSerializedSize())
+            .toList();
+
+    assertThat(sizes.getLast()).isEqualTo(sizes.getFirst());
   }
 
   private static Dependency createDependency(long epochId, long index) {

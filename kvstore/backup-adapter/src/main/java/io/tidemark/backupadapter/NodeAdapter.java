@@ -51,7 +51,8 @@ public final class NodeAdapter implements Closeable {
             node.getTimestampCloser(),
             context.getConfig().store().historyWindow(),
             retention::getProjectedBacklogLimitBytes,
-            hooks);
+            hooks,
+            metadata.getClusterVersion()::getActiveVersion);
     var target =
         new ClusterRestoreTarget(
             node.getClient(), context.getConfig(), metadata, context.getChannelPool());

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.ChangeFeed;
@@ -35,13 +36,16 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
   private final Duration historyWindow;
   private final LongSupplier backlogLimitBytes;
   private final RegistryHooks hooks;
+  private final Supplier<ProtocolVersion> activeVersion;
 
   StoreFeed(
       HostedGroups groups,
       TimestampCloser closer,
       Duration historyWindow,
       LongSupplier backlogLimitBytes,
-      RegistryHooks hooks) {
+      RegistryHooks hooks,
+      Supplier<ProtocolVersion> activeVersion) {
+    this.activeVersion = activeVersion;
     this.hooks = hooks;
     this.historyWindow = historyWindow;
     this.groups = groups;
@@ -91,12 +95,27 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
   public WatermarkWithLocks closeTimestampPastLocks(
       GroupId group, long baselineTs, KeyRanges taskRanges) {
     HostedGroup replica = groups.getLedGroup(group);
-    WatermarkWithLocks closed = closer.closeTimestamp(replica, taskRanges);
+    WatermarkWithLocks closed = closeAfterRejoin(replica, taskRanges);
     Watermark watermark = closed.watermark();
     long retentionTs = Math.min(baselineTs, Timestamps.minus(watermark.closedTs(), historyWindow));
     return new WatermarkWithLocks(
         replica.getStore().raiseRetention(watermark, retentionTs).dropDependenciesUpTo(baselineTs),
         closed.locks());
+  }
+
+  /** Returns a watermark that announces every leaderless rejoin that the leader knows of. */
+  private WatermarkWithLocks closeAfterRejoin(HostedGroup group, KeyRanges taskRanges) {
+    while (true) {
+      long recordedTerm = group.getStore().getRejoinTerm();
+      long rejoinTerm = group.getReplica().getRejoinTerm();
+      WatermarkWithLocks closed = closer.closeTimestamp(group, taskRanges);
+      if (group.getReplica().getRejoinTerm() <= recordedTerm
+          || !activeVersion.get().isAtLeast(ProtocolVersion.V4)) {
+        return closed;
+      }
+      group.executeCommand(
+          Command.newBuilder().setRecordRejoin(rejoinTerm), ProposalPriority.IMMEDIATE);
+    }
   }
 
   @Override

@@ -23,6 +23,7 @@ final class CommandDispatcher {
       switch (command.getKindCase()) {
         case KV -> result.setKv(OperationEvaluator.applyWrite(state, command.getKv(), version));
         case CLOSE_TIMESTAMP -> state.watermarks.closeTimestamp(command.getCloseTimestamp());
+        case RECORD_REJOIN -> state.lineage.recordRejoin(command.getRecordRejoin());
         case OPEN_STREAM ->
             result.setStream(state.streams.openStream(command.getOpenStream(), version));
         case COMMIT_CURSOR -> state.streams.commitCursor(command.getCommitCursor());

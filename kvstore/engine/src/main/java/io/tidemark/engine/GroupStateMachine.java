@@ -272,6 +272,11 @@ public final class GroupStateMachine implements AutoCloseable {
     return stagedBytes;
   }
 
+  /** Returns the highest term that a {@code record_rejoin} command has named, or 0. */
+  public long getRejoinTerm() {
+    return readState(state -> state.lineage.getRejoinTerm());
+  }
+
   public List<StreamState> listStreams() {
     return readState(state -> state.streams.listStreams());
   }

@@ -94,7 +94,10 @@ final class IncomingRequests implements RequestHandler {
                   gate.isClosed()
                       ? PeerResponse.ofError(RaftError.ESHUTDOWN, "the replica is closed")
                       : new PeerResponse(
-                          response, findAppliedIndex(), unansweredInstall.get() != null));
+                          response,
+                          findAppliedIndex(),
+                          unansweredInstall.get() != null,
+                          request instanceof RequestVoteRequest ? gate.getRejoinTerm() : 0));
               unansweredInstall.compareAndSet(request, null);
             });
     try {

@@ -74,6 +74,9 @@ final class OutgoingRequests implements PeerCaller {
             earlierInstall.completeExceptionally(
                 new UnavailableException(node + " is not installing the snapshot"));
           }
+          if (response.rejoinTerm() > 0) {
+            gate.raiseRejoinTerm(response.rejoinTerm());
+          }
           followers.recordResponse(node, response);
           return response.message();
         });

@@ -218,6 +218,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
+  public long getRejoinTerm() {
+    return gate.getRejoinTerm();
+  }
+
+  @Override
   public Optional<String> findLeader() {
     return driver.findLeader().filter(leader -> !leader.equals(host.localNode()) || isLeader());
   }

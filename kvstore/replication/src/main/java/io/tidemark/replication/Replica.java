@@ -53,6 +53,13 @@ public interface Replica<R> extends AutoCloseable {
   /** Returns the term in which this replica believes it leads. Never blocks. */
   OptionalLong findLeaderTerm();
 
+  /**
+   * Returns the first term after the last leaderless rejoin of this replica or of one that has
+   * voted for it since it started, or 0. Only such a rejoin can lose committed entries. Never
+   * blocks.
+   */
+  long getRejoinTerm();
+
   default boolean isLeader() {
     return findLeaderTerm().isPresent();
   }

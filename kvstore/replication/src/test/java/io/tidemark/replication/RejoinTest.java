@@ -45,6 +45,18 @@ class RejoinTest extends RaftGroupTestBase {
     assertThat(group.awaitConvergence()).contains("acknowledged");
   }
 
+  @Test
+  void leaderThatHasNotRestartedLearnsOfALeaderlessRejoinFromAVote() {
+    long term = group.getReplica("c").getStatus().term();
+    group.stopNodes("a", "b");
+
+    group.startNodes("a", "b");
+    group.awaitConvergence();
+    group.electLeader("c");
+
+    TestRaftGroup.awaitCondition().until(() -> group.getReplica("c").getRejoinTerm() > term);
+  }
+
   /** Here c never restarts, so only b's own gate stands between c and leadership. */
   @Test
   void emptyMemberDoesNotVoteForAPartitionedFollower() throws IOException {

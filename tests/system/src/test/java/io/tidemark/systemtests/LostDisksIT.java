@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
@@ -18,9 +19,12 @@ import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
+import io.tidemark.api.proto.StreamFlushMessage;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.LogObjects;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.admin.RegionLocation;
 import io.tidemark.launcher.plan.ClusterOptions;
@@ -169,6 +173,7 @@ class LostDisksIT {
         .isInstanceOf(CommitResult.Committed.class);
     // The reads resolve any remaining lock.
     assertThat(keys).allMatch(key -> fixture.client.openSnapshot().get(key).isPresent());
+    long transactionTs = fixture.client.fetchTimestamp();
 
     nodes.forEach(node -> fixture.cluster.killProcess(node.name()));
     revertGroup(lost, nodes, oldDisks);
@@ -186,6 +191,25 @@ class LostDisksIT {
     assertThat(countExportedLostValues()).as("exported keys of the transaction").isIn(0L, 2L);
     assertThat(fixture.readCheckpoint(layout).lifecycle().failureReason().orElseThrow())
         .contains("group " + lost.group() + " forked");
+    waitUntil(
+        "a footer that announces the rejoin", () -> findLastRejoinTs(lost.group()) > transactionTs);
+  }
+
+  private long findLastRejoinTs(GroupId group) {
+    try (Stream<ObjectSummary> objects = fixture.storage.listObjects(layout.getLogDirectory())) {
+      return objects
+          .filter(object -> BackupLayout.isSegmentName(object.name()))
+          .flatMap(
+              object ->
+                  LogObjects.openSegments(
+                      fixture.storage, object.name(), object.sizeBytes(), Encryption.NONE)
+                      .stream())
+          .flatMap(reader -> reader.getFooter().getSegment().getReport().getStreamsList().stream())
+          .filter(stream -> stream.getGroup() == group.value())
+          .mapToLong(StreamFlushMessage::getRejoinTs)
+          .max()
+          .orElse(0);
+    }
   }
 
   /** Storage applies the upload of a lost commit after the owner has published a later time. */

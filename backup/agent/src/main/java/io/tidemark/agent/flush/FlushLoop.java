@@ -87,6 +87,9 @@ public final class FlushLoop implements AutoCloseable {
   /** Until then, an owner is taken to be present. */
   private volatile long ownerDeadlineNanos = System.nanoTime();
 
+  /** Reports list the dependencies on entries up to this time, as the owner last requested. */
+  private volatile long dependencyListingTs = Long.MAX_VALUE;
+
   /**
    * Starts to flush. {@code uploadConsumer} receives each new state in order, and must not block.
    * {@code segmentBytes} returns the size at which the next segment is sealed.
@@ -138,7 +141,12 @@ public final class FlushLoop implements AutoCloseable {
         feedback.getRecordedOffsetsMap().entrySet().stream()
             .collect(toMap(entry -> new GroupId(entry.getKey()), Map.Entry::getValue)));
     boolean endsIdlePeriod = idleSchedule.setIdle(feedback.getIsIdle());
-    if (ledger.applyFeedback(feedback) || endsIdlePeriod) {
+    long previousListingTs = dependencyListingTs;
+    dependencyListingTs =
+        feedback.hasDependencyListingTs() ? feedback.getDependencyListingTs() : Long.MAX_VALUE;
+    if (ledger.applyFeedback(feedback)
+        || endsIdlePeriod
+        || dependencyListingTs > previousListingTs) {
       requestFlush();
     }
   }
@@ -250,13 +258,22 @@ public final class FlushLoop implements AutoCloseable {
     streams.forEach(
         (group, stream) ->
             run.resumeStream(group, ledger.limitStoredOffsets(group, stream.storedOffsets())));
-    List<WatermarkWithLocks> closed = streams.values().stream().map(ClosedStream::closed).toList();
+    List<WatermarkWithLocks> closed =
+        streams.values().stream().map(ClosedStream::closed).map(this::omitDependencies).toList();
     run.beginFlushWithLocks(closed);
     idleSchedule.recordFlush(
         closed.stream().map(WatermarkWithLocks::watermark).toList(), Instant.now());
     uploadSegments(run, uploads);
     runError = null;
     return Sets.difference(listActiveGroups(), streams.keySet()).immutableCopy();
+  }
+
+  /** Without an owner nobody would request them, and a repair of the checkpoint needs them. */
+  private WatermarkWithLocks omitDependencies(WatermarkWithLocks closed) {
+    return System.nanoTime() - ownerDeadlineNanos < 0
+        ? new WatermarkWithLocks(
+            closed.watermark().omitDependenciesAfter(dependencyListingTs), closed.locks())
+        : closed;
   }
 
   private Set<GroupId> listActiveGroups() {

@@ -75,6 +75,7 @@ final class EffectExecutor implements AutoCloseable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
   private volatile @Nullable BaseSnapshotDriver snapshotDriver;
+  private Map.@Nullable Entry<TaskRecord, ByteString> encodedTask;
 
   EffectExecutor(
       CoordinatorContext context,
@@ -255,8 +256,10 @@ final class EffectExecutor implements AutoCloseable {
 
   /** A failed call needs no handling, because the next feedback replaces this one. */
   private void sendFeedback(String node, UploadFeedback feedback) {
-    ByteString taskRecord =
-        ByteString.copyFrom(DocumentCodec.encodeDocument("task_record", currentTask.get()));
+    UploadFeedback.Builder request = feedback.toBuilder().setTaskRecord(encodeTaskRecord());
+    if (!context.getRegistry().getActiveVersion().isAtLeast(ProtocolVersion.V4)) {
+      request.clearDependencyListingTs(); // The next owner may expect every dependency.
+    }
     context
         .metadata()
         .getMembership()
@@ -268,8 +271,17 @@ final class EffectExecutor implements AutoCloseable {
                           context.channels().getChannel(member.name(), member.address()))
                       .withExecutor(MoreExecutors.directExecutor())
                       .withDeadlineAfter(FEEDBACK_TIMEOUT)
-                      .acknowledgeUploads(feedback.toBuilder().setTaskRecord(taskRecord).build());
+                      .acknowledgeUploads(request.build());
             });
+  }
+
+  private ByteString encodeTaskRecord() {
+    TaskRecord task = currentTask.get();
+    if (encodedTask == null || !encodedTask.getKey().equals(task)) {
+      encodedTask =
+          Map.entry(task, ByteString.copyFrom(DocumentCodec.encodeDocument("task_record", task)));
+    }
+    return encodedTask.getValue();
   }
 
   /** Closes on another thread, because the driver's own thread may be waiting for this one. */

@@ -1,8 +1,10 @@
 package io.tidemark.coordinator.statemachine;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.feed.Predecessor;
 import io.tidemark.api.feed.Watermark;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,20 +30,44 @@ final class ReferencedGroups {
   private final Map<GroupId, Reference> references = new HashMap<>();
 
   /** Only those of reports: a lineage from storage lacks the dependencies of its entries. */
-  private final Map<GroupId, Lineage> lineages = new HashMap<>();
+  private final Map<GroupId, Watermark> latestWatermarks = new HashMap<>();
+
+  /** By former group of a task's region, the last commit time of that region in its changelog. */
+  private final Map<GroupId, Long> handoffTimestamps = new HashMap<>();
+
+  private final KeyRanges taskRanges;
+
+  ReferencedGroups(KeyRanges taskRanges) {
+    this.taskRanges = taskRanges;
+  }
 
   void recordWatermark(Watermark watermark) {
-    lineages.merge(
-        watermark.group(),
-        watermark.lineage(),
-        (known, next) -> next.index() > known.index() ? next : known);
-    if (!watermark.regions().isEmpty() || !watermark.releasedRegions().isEmpty()) {
-      for (Dependency dependency : watermark.dependencies()) {
-        references.merge(
-            dependency.epoch().group(),
-            new Reference(dependency.index(), dependency.lastTs()),
-            Reference::mergeWith);
+    Watermark known = latestWatermarks.get(watermark.group());
+    if (known == null || watermark.lineage().index() >= known.lineage().index()) {
+      latestWatermarks.put(watermark.group(), watermark);
+    }
+    if (holdsRegions(watermark)) {
+      addReferences(watermark);
+    }
+    if (known == null || !known.predecessors().equals(watermark.predecessors())) {
+      for (Predecessor predecessor : watermark.predecessors()) {
+        if (taskRanges.overlaps(predecessor.range())) {
+          handoffTimestamps.merge(predecessor.group(), predecessor.handoffTs(), Math::max);
+        }
       }
+    }
+  }
+
+  private static boolean holdsRegions(Watermark watermark) {
+    return !watermark.regions().isEmpty() || !watermark.releasedRegions().isEmpty();
+  }
+
+  private void addReferences(Watermark watermark) {
+    for (Dependency dependency : watermark.dependencies()) {
+      references.merge(
+          dependency.epoch().group(),
+          new Reference(dependency.index(), dependency.lastTs()),
+          Reference::mergeWith);
     }
   }
 
@@ -50,8 +76,16 @@ final class ReferencedGroups {
    * whose last report precedes the entry or {@code barrier}.
    */
   Optional<Limit> findLimit(long baselineTs, RejoinBarrier barrier) {
+    // After a stall, a group can have unpublished writes of a region that it no longer reports.
+    handoffTimestamps.values().removeIf(handoffTs -> handoffTs <= baselineTs);
+    for (GroupId group : handoffTimestamps.keySet()) {
+      Watermark watermark = latestWatermarks.get(group);
+      if (watermark != null && !holdsRegions(watermark)) {
+        addReferences(watermark);
+      }
+    }
+    references.values().removeIf(reference -> reference.lastTs() <= baselineTs);
     return references.entrySet().stream()
-        .filter(entry -> entry.getValue().lastTs() > baselineTs)
         .filter(
             entry -> {
               Lineage lineage = getLineage(entry.getKey());
@@ -63,6 +97,7 @@ final class ReferencedGroups {
   }
 
   private Lineage getLineage(GroupId group) {
-    return lineages.getOrDefault(group, Lineage.UNTRACKED);
+    Watermark watermark = latestWatermarks.get(group);
+    return watermark == null ? Lineage.UNTRACKED : watermark.lineage();
   }
 }

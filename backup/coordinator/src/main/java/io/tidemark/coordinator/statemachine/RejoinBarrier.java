@@ -42,6 +42,14 @@ public record RejoinBarrier(Optional<RejoinVersion> markerVersion, OptionalLong 
     return markerVersion.filter(last -> last.time().isAfter(earliestTime)).isPresent();
   }
 
+  /** Returns a timestamp after the rejoin, or 0 if there was none. */
+  long getRejoinTs() {
+    return barrierTs.orElse(
+        markerVersion
+            .map(last -> Timestamps.fromInstant(last.time().plus(MAX_CLOCK_SKEW)))
+            .orElse(0L));
+  }
+
   public boolean admitsTimestamp(long minimumTs) {
     return barrierTs.isEmpty() || minimumTs > barrierTs.getAsLong();
   }

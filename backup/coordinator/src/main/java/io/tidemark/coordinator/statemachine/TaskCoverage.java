@@ -7,6 +7,7 @@ import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.Blocker;
+import io.tidemark.coverage.DependencyAudit;
 import io.tidemark.coverage.ForkDetector;
 import io.tidemark.coverage.GroupReport;
 import io.tidemark.registry.task.TaskSpec;
@@ -107,6 +108,10 @@ public final class TaskCoverage {
         .limit(limit)
         .filter(blocker -> isBaselineKnown || blocker.reason() != Blocker.Reason.RETENTION)
         .toList();
+  }
+
+  synchronized <T> T queryAudit(Function<DependencyAudit, T> query) {
+    return query.apply(advancer.getForkDetector().getAudit());
   }
 
   /** Runs {@code query} under the lock. It must neither block nor modify the advancer. */

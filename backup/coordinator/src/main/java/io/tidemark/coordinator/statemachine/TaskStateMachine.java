@@ -55,7 +55,8 @@ public final class TaskStateMachine {
   private final LogScans logScans = new LogScans();
   private final UploadVerifier verifier;
   private final WriteActivity activity = new WriteActivity();
-  private final ReferencedGroups referencedGroups = new ReferencedGroups();
+  private final ReferencedGroups referencedGroups;
+  private final DependencyRequest dependencyRequest;
   private final PublishPacer pacer;
   private final SerialOperation write = new SerialOperation();
   private final SerialOperation recovery = new SerialOperation();
@@ -94,6 +95,8 @@ public final class TaskStateMachine {
     spec = task.spec();
     verifier = new UploadVerifier(objectChecks, logScans);
     coverage = new TaskCoverage(spec);
+    referencedGroups = new ReferencedGroups(spec.ranges());
+    dependencyRequest = new DependencyRequest(coverage, spec.ranges());
     pacer = new PublishPacer(spec.flushInterval());
     lastWriteNanos = nowNanos;
     lastFeedbackNanos = nowNanos;
@@ -166,7 +169,14 @@ public final class TaskStateMachine {
     long minimumTs = coverage.findMinimumTs().orElse(0);
     return findDependencyLimit()
         .filter(limit -> limit.closedTs() < minimumTs)
-        .map(ReferencedGroups.Limit::group);
+        .map(ReferencedGroups.Limit::group)
+        .or(this::findIncompleteGroup);
+  }
+
+  private Optional<GroupId> findIncompleteGroup() {
+    return stored == null
+        ? Optional.empty()
+        : dependencyRequest.findIncompleteGroup(barrier, stored.getBaselineTs());
   }
 
   /** Returns, by node, an object that it has reported and that the owner's location lacks. */
@@ -320,13 +330,21 @@ public final class TaskStateMachine {
     if (task.isLive()
         && !isSuspended
         && checkpoint.getState() != CheckpointState.REMOVED
-        && (nowNanos - lastFeedbackNanos >= intervalNanos || (areNodesIdle && !isIdle))) {
+        && (nowNanos - lastFeedbackNanos >= intervalNanos
+            || (areNodesIdle && !isIdle)
+            || dependencyRequest.isRenewalDue(barrier, checkpoint.getBaselineTs()))) {
+      long listingTs = dependencyRequest.renewRequest(barrier, checkpoint.getBaselineTs());
       areNodesIdle = isIdle;
       lastFeedbackNanos = nowNanos;
       for (String node : nodes) {
         effects.add(
             new TaskEffect.SendFeedback(
-                node, verifier.createFeedback(node, checkpoint).setIsIdle(isIdle).build()));
+                node,
+                verifier
+                    .createFeedback(node, checkpoint)
+                    .setIsIdle(isIdle)
+                    .setDependencyListingTs(listingTs)
+                    .build()));
       }
     }
   }
@@ -367,6 +385,9 @@ public final class TaskStateMachine {
     }
     if (minimumTs.getAsLong() < BackupLayout.parseRestorableTs(manifest.get())) {
       return Optional.empty(); // The log has not reached the last page of the snapshot.
+    }
+    if (findIncompleteGroup().isPresent()) {
+      return Optional.empty();
     }
     var publication =
         new Publication(

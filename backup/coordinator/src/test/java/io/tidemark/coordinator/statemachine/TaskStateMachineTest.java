@@ -537,6 +537,7 @@ class TaskStateMachineTest {
         .setIncarnation(INCARNATION.value())
         .setOwnerEpoch(OWNER.epoch())
         .setCheckpointRevision(stored.revision())
+        .setDependencyListingTs(0)
         .putRecordedOffsets(GROUP.value(), recordedOffset);
   }
 

@@ -22,6 +22,7 @@ import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.proto.StreamInterval;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.Blocker;
+import io.tidemark.coverage.DependencyAudit;
 import io.tidemark.coverage.ForkDetector;
 import java.util.HashMap;
 import java.util.List;
@@ -319,6 +320,11 @@ public final class LogProof {
   /** Returns the fork, if any, past which nothing can be proven. */
   public Optional<ForkDetector.Fork> findFork() {
     return findFork(Scope.RANGES).or(() -> findFork(Scope.TASK));
+  }
+
+  /** See {@link DependencyAudit#findFirstUncheckedTs}. A published time needs no such check. */
+  public OptionalLong findFirstUncheckedTs() {
+    return getAdvancer(Scope.TASK).getForkDetector().getAudit().findFirstUncheckedTs();
   }
 
   private Optional<ForkDetector.Fork> findFork(Scope scope) {

@@ -6,6 +6,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.Timestamps;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.function.UnaryOperator;
  * @param lineage the applied position, by which a backup detects that the group has lost entries
  * @param dependencies entries of other groups, by which it detects that those have. A report has at
  *     most one for each epoch.
+ * @param dependencyCheck a summary of the dependencies that are not listed
  */
 public record Watermark(
     GroupId group,
@@ -41,7 +43,8 @@ public record Watermark(
     List<Predecessor> predecessors,
     List<FinalWatermark> releasedRegions,
     Lineage lineage,
-    List<Dependency> dependencies) {
+    List<Dependency> dependencies,
+    DependencyCheck dependencyCheck) {
   private static final Duration RECENT_LOCK_AGE = Duration.ofMillis(300);
 
   public Watermark {
@@ -49,6 +52,32 @@ public record Watermark(
     predecessors = List.copyOf(predecessors);
     releasedRegions = List.copyOf(releasedRegions);
     dependencies = List.copyOf(dependencies);
+  }
+
+  /** Creates a watermark that lists all dependencies, and announces no rejoin. */
+  public Watermark(
+      GroupId group,
+      long offset,
+      long closedTs,
+      long retentionTs,
+      RegionSet regions,
+      List<RegionWatermark> lockedRegions,
+      List<Predecessor> predecessors,
+      List<FinalWatermark> releasedRegions,
+      Lineage lineage,
+      List<Dependency> dependencies) {
+    this(
+        group,
+        offset,
+        closedTs,
+        retentionTs,
+        regions,
+        lockedRegions,
+        predecessors,
+        releasedRegions,
+        lineage,
+        dependencies,
+        DependencyCheck.NONE);
   }
 
   /** Creates the watermark of a group whose writes rely on no other group. */
@@ -154,7 +183,8 @@ public record Watermark(
                     released.resolvedTs(),
                     filter.apply(released.predecessors()))),
         lineage.dropEpochsBefore(firstIndex),
-        dependencies);
+        dependencies,
+        dependencyCheck);
   }
 
   /**
@@ -166,10 +196,28 @@ public record Watermark(
     dependencies.stream()
         .filter(dependency -> dependency.lastTs() > baselineTs)
         .forEach(dependency -> merged.merge(dependency.epoch(), dependency, Dependency::mergeWith));
-    return withDependencies(List.copyOf(merged.values()));
+    return withDependencies(List.copyOf(merged.values()), dependencyCheck);
   }
 
-  public Watermark withDependencies(List<Dependency> dependencies) {
+  /**
+   * Returns this watermark with only a summary of the dependencies on entries after {@code
+   * listingTs}.
+   */
+  public Watermark omitDependenciesAfter(long listingTs) {
+    List<Dependency> listed = new ArrayList<>();
+    DependencyCheck check = dependencyCheck;
+    for (Dependency dependency : dependencies) {
+      if (dependency.closedTs() <= listingTs) {
+        listed.add(dependency);
+      } else {
+        check = check.addOmission(dependency);
+      }
+    }
+    return withDependencies(listed, check);
+  }
+
+  public Watermark withDependencies(
+      List<Dependency> dependencies, DependencyCheck dependencyCheck) {
     return new Watermark(
         group,
         offset,
@@ -180,7 +228,8 @@ public record Watermark(
         predecessors,
         releasedRegions,
         lineage,
-        dependencies);
+        dependencies,
+        dependencyCheck);
   }
 
   public Watermark withRegions(RegionSet regions) {
@@ -199,7 +248,8 @@ public record Watermark(
         predecessors,
         releasedRegions,
         lineage,
-        dependencies);
+        dependencies,
+        dependencyCheck);
   }
 
   private long findLowestTs(Predicate<RegionWatermark> filter) {

@@ -22,12 +22,32 @@ public final class LineageTracker {
   private final GroupTimestamps timestamps;
   private final List<LeaderEpochState> epochs;
   private long appliedIndex;
+  private long rejoinTerm;
+  private long rejoinTs;
 
   public LineageTracker(GroupTimestamps timestamps, GroupSnapshot snapshot) {
     group = snapshot.getGroup();
     this.timestamps = timestamps;
     epochs = new ArrayList<>(snapshot.getLineage().getEpochsList());
     appliedIndex = snapshot.getLineage().getAppliedIndex();
+    rejoinTerm = snapshot.getLineage().getRejoinTerm();
+    rejoinTs = snapshot.getLineage().getRejoinTs();
+  }
+
+  /** Records that a leaderless rejoin before {@code term} precedes the closed timestamp. */
+  public void recordRejoin(long term) {
+    if (term > rejoinTerm) {
+      rejoinTerm = term;
+      rejoinTs = timestamps.getClosedTs();
+    }
+  }
+
+  public long getRejoinTerm() {
+    return rejoinTerm;
+  }
+
+  long getRejoinTs() {
+    return rejoinTs;
   }
 
   /** Records an entry, before its commands are applied. */
@@ -84,6 +104,11 @@ public final class LineageTracker {
   }
 
   public void saveState(GroupSnapshot.Builder snapshot) {
-    snapshot.getLineageBuilder().setAppliedIndex(appliedIndex).addAllEpochs(epochs);
+    snapshot
+        .getLineageBuilder()
+        .setAppliedIndex(appliedIndex)
+        .addAllEpochs(epochs)
+        .setRejoinTerm(rejoinTerm)
+        .setRejoinTs(rejoinTs);
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.DependencyCheck;
 import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.api.feed.Predecessor;
 import io.tidemark.api.feed.RegionWatermark;
@@ -166,7 +167,8 @@ public final class WatermarkTracker {
         predecessors,
         Lists.transform(releasedRegions, ReleasedRegion::watermark),
         lineage.getLineage(),
-        dependencies.listDependencies());
+        dependencies.listDependencies(),
+        new DependencyCheck(lineage.getRejoinTs(), 0, 0));
   }
 
   /** Releases a region, fixes its final watermark, and returns what its next group inherits. */

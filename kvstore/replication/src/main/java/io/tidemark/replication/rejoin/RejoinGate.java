@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ public final class RejoinGate {
   private final @Nullable MemberState shutdownState;
   private final Runnable leaderlessRejoinListener;
   private final Set<String> excludedMembers = ConcurrentHashMap.newKeySet();
+  private final AtomicLong rejoinTerm = new AtomicLong();
   private volatile Phase phase = Phase.POLLING;
   private volatile long polledTerm;
   private volatile LogId requiredLogId = new LogId();
@@ -185,6 +187,7 @@ public final class RejoinGate {
     }
     if (isLeaderless) {
       leaderlessRejoinListener.run();
+      raiseRejoinTerm(term + 1);
     }
     if (!hasPolled()) {
       termAdopter.accept(term);
@@ -236,6 +239,20 @@ public final class RejoinGate {
   /** Returns the last term in which the replica may have voted before it started. */
   public long getPolledTerm() {
     return polledTerm;
+  }
+
+  /**
+   * Returns the first term after the last leaderless rejoin of this replica, or of one that has
+   * voted for it, or 0. A leader that lacks a committed entry has the vote of a replica that lost
+   * it.
+   */
+  public long getRejoinTerm() {
+    return rejoinTerm.get();
+  }
+
+  /** Adopts the {@link #getRejoinTerm} of another member. */
+  public void raiseRejoinTerm(long term) {
+    rejoinTerm.accumulateAndGet(term, Math::max);
   }
 
   public boolean hasRejoined() {

@@ -85,7 +85,8 @@ enum MessageCodec {
     RaftResponse.Builder envelope =
         RaftResponse.newBuilder()
             .setCallId(callId)
-            .setIsInstallingSnapshot(response.isInstallingSnapshot());
+            .setIsInstallingSnapshot(response.isInstallingSnapshot())
+            .setRejoinTerm(response.rejoinTerm());
     response.appliedIndex().ifPresent(envelope::setAppliedIndex);
     ByteString payload = response.message().toByteString();
     return response.message() instanceof ErrorResponse
@@ -113,7 +114,8 @@ enum MessageCodec {
         envelope.hasAppliedIndex()
             ? OptionalLong.of(envelope.getAppliedIndex())
             : OptionalLong.empty(),
-        envelope.getIsInstallingSnapshot());
+        envelope.getIsInstallingSnapshot(),
+        envelope.getRejoinTerm());
   }
 
   /** Without TLS, only TCP's 16-bit checksum would keep a damaged entry out of a log. */

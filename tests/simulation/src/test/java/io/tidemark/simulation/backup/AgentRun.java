@@ -49,6 +49,7 @@ final class AgentRun {
   /** The groups and uploads that the current flush waits for. Flushes do not overlap. */
   private int pendingCount;
 
+  private long dependencyListingTs = Long.MAX_VALUE;
   private boolean isStopped;
 
   /** {@code predecessor} is the previous run of the same process, or null. */
@@ -97,6 +98,7 @@ final class AgentRun {
   }
 
   void applyFeedback(UploadFeedback feedback) {
+    dependencyListingTs = feedback.getDependencyListingTs();
     new TreeMap<>(feedback.getRecordedOffsetsMap())
         .forEach((group, offset) -> commitCursor(new GroupId(group), offset));
     if (ledger.applyFeedback(feedback)) {
@@ -154,6 +156,8 @@ final class AgentRun {
                   replica
                       .getMachine()
                       .raiseRetention(closed.watermark(), task.holdTs())
+                      .dropDependenciesUpTo(task.holdTs())
+                      .omitDependenciesAfter(dependencyListingTs)
                       .foldRecentLocks(ranges),
                   closed.locks()));
           finishGroup();

@@ -122,10 +122,12 @@ public final class Group {
             .setEpochId(term)
             .setProtocolVersion(ProtocolVersion.LATEST.getNumber())
             .addAllCommands(Lists.transform(committed, Proposal::command))
+            // Every second leader follows a rejoin that has lost nothing, and so must fail no task.
+            .addCommands(Command.newBuilder().setRecordRejoin(term / 2))
             .build();
     List<CommandResult> results = leader.applyEntry(batch);
     log.add(new Entry(batch, results));
-    for (int index = 0; index < results.size(); index++) {
+    for (int index = 0; index < committed.size(); index++) {
       committed.get(index).callback().accept(results.get(index));
     }
   }

@@ -43,6 +43,7 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
   private @Nullable RunUploads latestUploads;
   private @Nullable RunUploads sentUploads;
   private long sequence;
+  private volatile long listingTs = Long.MAX_VALUE;
 
   /** Creates an agent that answers every snapshot request with the stored {@code snapshotFile}. */
   SyntheticAgent(
@@ -70,10 +71,7 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
     }
     var stream =
         new StreamFlush(
-            0,
-            watermark
-                .foldRecentLocks(KeyRanges.ALL)
-                .withDependencies(transactions.listDependencies(watermark.group())));
+            0, transactions.addDependencies(watermark.foldRecentLocks(KeyRanges.ALL), listingTs));
     var report = new FlushReport(incarnation, name, /* runId= */ 1, sequence, List.of(stream));
     latestUploads =
         new RunUploads(name, report.runId(), List.copyOf(segments), Optional.of(report));
@@ -110,6 +108,8 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
   @Override
   public void acknowledgeUploads(
       UploadFeedback feedback, StreamObserver<AcknowledgeUploadsResponse> observer) {
+    listingTs =
+        feedback.hasDependencyListingTs() ? feedback.getDependencyListingTs() : Long.MAX_VALUE;
     RpcErrors.sendResponse(observer, AcknowledgeUploadsResponse::getDefaultInstance);
   }
 

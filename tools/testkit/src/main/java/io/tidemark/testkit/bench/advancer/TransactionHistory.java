@@ -2,7 +2,9 @@ package io.tidemark.testkit.bench.advancer;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.Dependency;
+import io.tidemark.api.feed.DependencyCheck;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.feed.Watermark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,8 +37,19 @@ final class TransactionHistory {
     flushes.removeIf(flush -> flush.closedTs() <= holdTs);
   }
 
+  /** Returns {@code watermark} as an agent reports it after a request for {@code listingTs}. */
+  Watermark addDependencies(Watermark watermark, long listingTs) {
+    long firstTs = flushes.getLast().lineages().getFirst().closedTs();
+    return listingTs < firstTs
+        ? watermark.withDependencies(
+            List.of(), new DependencyCheck(0, firstTs, flushes.getFirst().closedTs()))
+        : watermark
+            .withDependencies(listDependencies(watermark.group()), DependencyCheck.NONE)
+            .omitDependenciesAfter(listingTs);
+  }
+
   /** Returns the last dependency of {@code group} on each of its partners. */
-  List<Dependency> listDependencies(GroupId group) {
+  private List<Dependency> listDependencies(GroupId group) {
     List<Dependency> dependencies = new ArrayList<>();
     var listedIndexes = new BitSet();
     listedIndexes.set(group.value() - 1);
