@@ -92,6 +92,11 @@ public final class BackupMaintainer {
     return compactor.compactLog(backup, untilTs);
   }
 
+  /** Adds one of the {@link RecentLogs} if it is due, and returns whether it has. */
+  public boolean tryAddRecentLog(Backup backup) {
+    return compactor.tryAddRecentLog(backup);
+  }
+
   /** Adds a snapshot at the compacted time, unless there is one. */
   public Backup addSnapshot(Backup backup) {
     return addSnapshot(backup, backup.getCompactedTs());

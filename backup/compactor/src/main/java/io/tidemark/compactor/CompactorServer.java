@@ -50,6 +50,8 @@ public final class CompactorServer implements ElectionListener {
 
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(30);
 
+  private static final Duration RECENT_LOG_POLL_INTERVAL = Duration.ofSeconds(10);
+
   private static final Duration REMOVED_LOCK_POLL_INTERVAL = Duration.ofHours(1);
 
   private static final Duration MOUNT_PROBE_TIMEOUT = Duration.ofSeconds(15);
@@ -119,6 +121,11 @@ public final class CompactorServer implements ElectionListener {
     termTasks.add(PeriodicTask.start("compact-logs", pollInterval, this::compactLogs));
     termTasks.add(
         PeriodicTask.start(
+            "add-recent-logs",
+            Comparators.min(pollInterval, RECENT_LOG_POLL_INTERVAL),
+            this::addRecentLogs));
+    termTasks.add(
+        PeriodicTask.start(
             "delete-segments", pollInterval, () -> maintainBackups(MaintenanceStep.DELETION)));
     termTasks.add(
         PeriodicTask.start(
@@ -169,6 +176,15 @@ public final class CompactorServer implements ElectionListener {
       RegistryState state = registry.getCachedState();
       CompactorMetrics.removeTasks(task -> state.findTask(task).isEmpty());
     } while (backups.stream().anyMatch(schedule::isCompactionDue));
+  }
+
+  /** Damage that stops this step also stops the compaction, which reports it. */
+  private void addRecentLogs() {
+    while (maintainTasks(
+            spec -> TaskBackups.applyIfPublished(spec, schedule.maintainer()::tryAddRecentLog))
+        .contains(true)) {
+      // More segments have arrived meanwhile.
+    }
   }
 
   /** Keeps a copy of each task's settings, because the registry forgets a removed task at once. */

@@ -10,6 +10,7 @@ import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.RecentLogs;
 import io.tidemark.catalog.Usage;
 import io.tidemark.catalog.window.BackupWrites;
 import java.time.Duration;
@@ -66,18 +67,45 @@ final class LogCompactor {
         backup, untilTs, directory -> operations.writeLogFiles(backup, untilTs, directory));
   }
 
+  /** Adds a recent log up to the checkpoint if one is due, and returns whether it has. */
+  boolean tryAddRecentLog(Backup backup) {
+    Backup recent = RecentLogs.appendLogs(backup, Long.MAX_VALUE);
+    if (!spans.isRecentLogDue(recent)) {
+      return false;
+    }
+    storeRecentLog(recent, backup.getCheckpointTs(), operations);
+    return true;
+  }
+
+  /** {@code recent} is a view with the earlier recent logs. */
+  static void storeRecentLog(Backup recent, long untilTs, FileOperations operations) {
+    long afterTs = recent.getCompactedTs();
+    String directory = RecentLogs.generateDirectory(recent.layout(), afterTs, untilTs);
+    var _ =
+        writeLog(
+            recent,
+            createEntry(afterTs, untilTs, directory),
+            directory + "replay-state",
+            operations.writeLogFiles(recent, untilTs, directory));
+  }
+
+  private static CompactedLogEntry.Builder createEntry(
+      long afterTs, long untilTs, String directory) {
+    return CompactedLogEntry.newBuilder()
+        .setAfterTs(afterTs)
+        .setUntilTs(untilTs)
+        .setManifestName(directory + "manifest");
+  }
+
   /** Adds the log up to {@code untilTs} whose files {@code writeFiles} stores in a directory. */
   static Backup addLog(
       Backup backup, long untilTs, Function<String, FileOperations.LogContent> writeFiles) {
     long afterTs = backup.getCompactedTs();
     String directory = backup.layout().generateCompactedLogDirectory(afterTs, untilTs);
-    var entry =
-        CompactedLogEntry.newBuilder()
-            .setAfterTs(afterTs)
-            .setUntilTs(untilTs)
-            .setManifestName(directory + "manifest");
     FileOperations.LogContent content = writeFiles.apply(directory);
-    CompactedLogEntry log = writeLog(backup, entry, directory + "replay-state", content);
+    CompactedLogEntry log =
+        writeLog(
+            backup, createEntry(afterTs, untilTs, directory), directory + "replay-state", content);
     List<FileReference> files = content.files();
     logger.info(
         "Compacted task {} up to {}: {} records in {} files",

@@ -21,6 +21,7 @@ import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.Inventory;
+import io.tidemark.catalog.RecentLogs;
 import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.Usage;
 import io.tidemark.catalog.WindowRepair;
@@ -174,12 +175,29 @@ final class ObjectGarbageCollector {
     backup.store().deleteTemporaryFiles(backup.layout().getLogDirectory(), lastName);
     long finishedTs =
         expiredTimes.stream().map(untilTs -> untilTs - 1).reduce(retiredTs, Math::min);
-    return LogListing.listObjects(backup, finishedTs, directories, lastName)
-        .filter(object -> BackupLayout.isSegmentName(object.name()))
-        .gather(
-            Gatherers.mapConcurrent(PARALLEL_FOOTER_READS, object -> findCovered(coverage, object)))
-        .flatMap(Optional::stream)
-        .map(this::checkRecordCopies);
+    Stream<ObjectSummary> segments =
+        LogListing.listObjects(backup, finishedTs, directories, lastName)
+            .filter(object -> BackupLayout.isSegmentName(object.name()))
+            .gather(
+                Gatherers.mapConcurrent(
+                    PARALLEL_FOOTER_READS, object -> findCovered(coverage, object)))
+            .flatMap(Optional::stream)
+            .map(this::checkRecordCopies);
+    return Stream.concat(listRecentLogs(finishedTs, retiredTs), segments);
+  }
+
+  /**
+   * Lists the recent logs up to {@code retiredTs}. The listing starts one log before {@code
+   * finishedTs}, for a slow builder, and skips the delete markers of all earlier ones.
+   */
+  private Stream<ObjectSummary> listRecentLogs(long finishedTs, long retiredTs) {
+    long afterTs =
+        window.getCompactedLogsList().stream()
+            .filter(log -> log.getUntilTs() <= finishedTs)
+            .mapToLong(CompactedLogEntry::getAfterTs)
+            .max()
+            .orElse(0);
+    return RecentLogs.listObjects(backup, afterTs, retiredTs);
   }
 
   /** The records of a late segment, or of one that spans a log's end, are also in earlier logs. */

@@ -4,6 +4,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Usage;
 import io.tidemark.storage.ObjectSummary;
 import java.time.Duration;
 import java.util.Iterator;
@@ -20,6 +21,9 @@ record SpanPolicy(Duration interval) {
 
   /** One page of a listing. Reading so many segments outweighs the fixed cost of a log. */
   private static final int MAX_CATCH_UP_SEGMENTS = 1000;
+
+  /** A reader downloads and decodes so many bytes of segments in a few seconds. */
+  private static final long RECENT_LOG_BYTES = 256 << 20;
 
   /**
    * The next log covers one interval, or all that the proof of the previous one had to read. So the
@@ -58,6 +62,34 @@ record SpanPolicy(Duration interval) {
     // clocks could have a regular span, and retention would count it.
     long listedTs = findLastSealTs(backup, Timestamps.plus(maxTs, interval));
     return Math.clamp(Timestamps.minus(listedTs, interval), minTs, maxTs);
+  }
+
+  /**
+   * Returns whether a reader of the latest time would need more segments than a recent log costs. A
+   * backlog of more than one interval is left to the logs of the window.
+   *
+   * @param recent a view with the recent logs
+   */
+  boolean isRecentLogDue(Backup recent) {
+    long coveredTs = recent.getCompactedTs();
+    if (recent.getCheckpointTs() <= coveredTs
+        || recent.getCheckpointTs() > Timestamps.plus(coveredTs, interval)) {
+      return false;
+    }
+    BackupLayout layout = recent.layout();
+    String lastPosition = layout.getLogPosition(Timestamps.toInstant(recent.getCheckpointTs()));
+    Usage segments =
+        Usage.sumAll(
+            recent
+                .store()
+                .listObjects(
+                    layout.getLogDirectory(),
+                    layout.getLogPosition(Timestamps.toInstant(coveredTs)))
+                .limit(MAX_CATCH_UP_SEGMENTS)
+                .takeWhile(object -> object.name().compareTo(lastPosition) < 0)
+                .map(Usage::of));
+    return segments.objectCount() == MAX_CATCH_UP_SEGMENTS
+        || segments.storedBytes() >= RECENT_LOG_BYTES;
   }
 
   /** A log with a longer span holds an outage or a jump of the clocks. */

@@ -9,16 +9,20 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.RecentLogs;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The read path of restore, export, verification and compaction. It decides which files a read
@@ -29,6 +33,8 @@ import java.util.function.Supplier;
  * <p>Not thread-safe.
  */
 public final class BackupScan {
+  private static final Logger logger = LoggerFactory.getLogger(BackupScan.class);
+
   /** Which damage fails a scan. */
   public enum Strictness {
     /** Only damage that the remaining objects do not make up for. */
@@ -114,12 +120,43 @@ public final class BackupScan {
 
   /** Scans every version with {@code afterTs < commitTs <= untilTs}. */
   public void scanLog(long afterTs, long untilTs, Strictness strictness) {
-    var compactedLogs = new CompactedLogScan(backup, new RecordFilter(ranges, afterTs, untilTs));
-    compactedLogs.scanFiles(pipeline, observer);
-    long provenTs = compactedLogs.getEndTs();
-    if (provenTs < untilTs) {
+    long provenTs = scanCompactedLogs(backup, afterTs, untilTs);
+    if (provenTs < untilTs
+        && (strictness == Strictness.ALL_OBJECTS || !tryScanRecentLogs(provenTs, untilTs))) {
       scanSegments(
-          new RecordFilter(ranges, provenTs, untilTs), strictness, SegmentScan::isComplete);
+          backup, new RecordFilter(ranges, provenTs, untilTs), strictness, SegmentScan::isComplete);
+    }
+  }
+
+  /** Returns the time up to which the logs of {@code view} reach. */
+  private long scanCompactedLogs(Backup view, long afterTs, long untilTs) {
+    var compactedLogs = new CompactedLogScan(view, new RecordFilter(ranges, afterTs, untilTs));
+    compactedLogs.scanFiles(pipeline, observer);
+    return compactedLogs.getEndTs();
+  }
+
+  /**
+   * Scans the recent logs and the segments after them, and returns false if there is no such log or
+   * the scan fails. What a failed scan has delivered are committed writes, which may repeat.
+   */
+  private boolean tryScanRecentLogs(long afterTs, long untilTs) {
+    Backup view = RecentLogs.appendLogs(backup, Long.MAX_VALUE);
+    if (view.getCompactedTs() == backup.getCompactedTs()) {
+      return false;
+    }
+    try {
+      long provenTs = scanCompactedLogs(view, afterTs, untilTs);
+      if (provenTs < untilTs) {
+        scanSegments(
+            view,
+            new RecordFilter(ranges, provenTs, untilTs),
+            Strictness.NEEDED_OBJECTS,
+            SegmentScan::isComplete);
+      }
+      return true;
+    } catch (DamagedBackupException | KeysetException e) {
+      logger.warn("Reading the segments instead of the recent logs: {}", e.getMessage());
+      return false;
     }
   }
 
@@ -133,6 +170,7 @@ public final class BackupScan {
     checkArgument(afterTs <= untilTs, "untilTs=%s is before compactedTs=%s", untilTs, afterTs);
     // A gap that does not matter for untilTs can matter later, when the segments after it are gone.
     return scanSegments(
+            backup,
             new RecordFilter(ranges, afterTs, untilTs),
             Strictness.NEEDED_OBJECTS,
             scan -> scan.isComplete() && !scan.hasOpenGap())
@@ -141,12 +179,15 @@ public final class BackupScan {
 
   @CanIgnoreReturnValue
   private Supplier<ReplayState> scanSegments(
-      RecordFilter filter, Strictness strictness, Predicate<SegmentScan> isSufficient) {
-    ReplayState state = readReplayState(backup, filter);
-    var scan = new SegmentScan(backup, filter, state, strictness, observer);
+      Backup view,
+      RecordFilter filter,
+      Strictness strictness,
+      Predicate<SegmentScan> isSufficient) {
+    ReplayState state = readReplayState(view, filter);
+    var scan = new SegmentScan(view, filter, state, strictness, observer);
     scan.scanNewSegments(pipeline);
     if (!state.getLastSegment().isEmpty() && !isSufficient.test(scan)) {
-      scan = new SegmentScan(backup, filter, state, strictness, observer);
+      scan = new SegmentScan(view, filter, state, strictness, observer);
       scan.scanAllSegments(pipeline);
     }
     return scan.finishScan(pipeline);

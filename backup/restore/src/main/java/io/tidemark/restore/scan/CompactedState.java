@@ -1,7 +1,5 @@
 package io.tidemark.restore.scan;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -12,7 +10,6 @@ import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.HistoryPeriod;
-import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
 import io.tidemark.restore.sort.RecordCursor;
@@ -20,7 +17,6 @@ import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.StateResolver;
 import io.tidemark.restore.sort.VersionPolicy;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,9 +29,6 @@ import java.util.stream.Stream;
  * inherited base adds the files of the ancestors. Immutable.
  */
 public final class CompactedState {
-  /** The heap that an open file needs for its block index and one decoded block. */
-  private static final int OPEN_FILE_BYTES = 512 << 10;
-
   /** The files of one snapshot or of one incarnation's logs, and the times to select from them. */
   private record Layer(List<FileReference> files, long afterTs, long untilTs) {
     RecordFilter createFilter(KeyRanges ranges) {
@@ -118,8 +111,7 @@ public final class CompactedState {
   }
 
   /**
-   * Applies {@code reader} to a cursor whose live records are the state of {@code ranges}. If more
-   * files overlap than {@code resources} can keep open, the smallest go through local disk.
+   * Applies {@code reader} to a cursor whose live records are the state of {@code ranges}.
    *
    * @param uncompactedBlocks the sorted versions of the {@linkplain #listUncompactedPeriods
    *     uncompacted periods} in {@code ranges}
@@ -138,55 +130,15 @@ public final class CompactedState {
             .flatMap(
                 layer ->
                     FileSequence.groupFiles(layer.files(), layer.createFilter(ranges)).stream())
-            .sorted(Comparator.comparingLong(FileSequence::getSizeBytes).reversed())
             .toList();
-    long bufferBytes = resources.memoryBytes() / 2;
-    int maxOpenCount = Math.clamp(bufferBytes / OPEN_FILE_BYTES, 1, Integer.MAX_VALUE);
-    List<Iterator<byte[]>> inputs = new ArrayList<>(List.of(uncompactedBlocks));
     var resolver =
         new StateResolver(
             Stream.concat(rangeDeletes.stream(), uncompactedDeletes.stream())
                 .filter(delete -> ranges.overlaps(delete.range()))
                 .toList(),
             resources);
-    if (sequences.size() <= maxOpenCount) {
-      inputs.addAll(openSequences(sequences, bufferBytes, blockListener));
-      return reader.apply(
-          new RecordCursor(inputs, VersionPolicy.MERGE_CHAIN).withResolver(resolver));
-    }
-    List<List<FileSequence>> batches = Lists.partition(sequences, maxOpenCount);
-    try (var sorter = new ExternalSorter(resources, VersionPolicy.MERGE_CHAIN)) {
-      batches.stream()
-          .skip(1)
-          .forEach(batch -> sorter.addRun(openSequences(batch, bufferBytes, blockListener)));
-      sorter.consolidateRuns();
-      inputs.addAll(openSequences(batches.getFirst(), bufferBytes, blockListener));
-      inputs.add(sorter.readBlocks(KeyRange.ALL));
-      return reader.apply(
-          new RecordCursor(inputs, VersionPolicy.MERGE_CHAIN).withResolver(resolver));
-    }
-  }
-
-  /** Divides {@code bufferBytes} among {@code sequences} in proportion to their sizes. */
-  private List<Iterator<byte[]>> openSequences(
-      List<FileSequence> sequences, long bufferBytes, Consumer<byte[]> blockListener) {
-    double bufferedFraction =
-        (double) bufferBytes
-            / (double) sequences.stream().mapToLong(FileSequence::getSizeBytes).sum();
-    return sequences.stream()
-        .map(
-            sequence ->
-                sequence.readBlocks(
-                    backup::openFile,
-                    Math.round(bufferedFraction * (double) sequence.getSizeBytes())))
-        .map(
-            blocks ->
-                Iterators.transform(
-                    blocks,
-                    block -> {
-                      blockListener.accept(block);
-                      return block;
-                    }))
-        .toList();
+    return new FileMerge(backup, resources, VersionPolicy.MERGE_CHAIN, blockListener)
+        .readRecords(
+            sequences, uncompactedBlocks, cursor -> reader.apply(cursor.withResolver(resolver)));
   }
 }

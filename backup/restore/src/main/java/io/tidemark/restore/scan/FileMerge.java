@@ -1,0 +1,97 @@
+package io.tidemark.restore.scan;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.archive.proto.BlockSummary;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.catalog.Backup;
+import io.tidemark.restore.sort.ExternalSorter;
+import io.tidemark.restore.sort.KeySample;
+import io.tidemark.restore.sort.RecordCursor;
+import io.tidemark.restore.sort.SampleSet;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.sort.VersionPolicy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
+/**
+ * Merges sorted files straight from storage. If more of them overlap than {@code resources} can
+ * keep open, the smallest go through local disk.
+ *
+ * @param blockListener receives the selected versions of each block of the files
+ */
+record FileMerge(
+    Backup backup, SortResources resources, VersionPolicy policy, Consumer<byte[]> blockListener) {
+  /** The heap that an open file needs for its block index and one decoded block. */
+  private static final int OPEN_FILE_BYTES = 512 << 10;
+
+  private static final int PARALLEL_FOOTER_READS = 16;
+
+  /** Reads the footers of {@code files}, and returns the logical size of their blocks by key. */
+  static List<KeySample> sampleBlocks(Backup backup, List<FileReference> files) {
+    var samples = new SampleSet();
+    files.stream()
+        .gather(Gatherers.mapConcurrent(PARALLEL_FOOTER_READS, backup::openFile))
+        .flatMap(reader -> reader.getFooter().getBlocksList().stream())
+        .map(BlockSummary::getRecords)
+        .map(records -> new KeySample(Key.of(records.getFirstKey()), records.getLogicalBytes()))
+        .forEach(samples::addSample);
+    return samples.listSamples();
+  }
+
+  /** Applies {@code reader} to a cursor over {@code files} and the sorted {@code otherBlocks}. */
+  <T> T readRecords(
+      List<FileSequence> files, Iterator<byte[]> otherBlocks, Function<RecordCursor, T> reader) {
+    List<FileSequence> sequences =
+        files.stream()
+            .sorted(Comparator.comparingLong(FileSequence::getSizeBytes).reversed())
+            .toList();
+    int maxOpenCount = Math.clamp(getBufferBytes() / OPEN_FILE_BYTES, 1, Integer.MAX_VALUE);
+    List<Iterator<byte[]>> inputs = new ArrayList<>(List.of(otherBlocks));
+    if (sequences.size() <= maxOpenCount) {
+      inputs.addAll(openSequences(sequences));
+      return reader.apply(new RecordCursor(inputs, policy));
+    }
+    List<List<FileSequence>> batches = Lists.partition(sequences, maxOpenCount);
+    try (var sorter = new ExternalSorter(resources, policy)) {
+      batches.stream().skip(1).forEach(batch -> sorter.addRun(openSequences(batch)));
+      sorter.consolidateRuns();
+      inputs.addAll(openSequences(batches.getFirst()));
+      inputs.add(sorter.readBlocks(KeyRange.ALL));
+      return reader.apply(new RecordCursor(inputs, policy));
+    }
+  }
+
+  private long getBufferBytes() {
+    return resources.memoryBytes() / 2;
+  }
+
+  /** Divides the buffer among {@code sequences} in proportion to their sizes. */
+  private List<Iterator<byte[]>> openSequences(List<FileSequence> sequences) {
+    double bufferedFraction =
+        (double) getBufferBytes()
+            / (double) sequences.stream().mapToLong(FileSequence::getSizeBytes).sum();
+    return sequences.stream()
+        .map(
+            sequence ->
+                sequence.readBlocks(
+                    backup::openFile,
+                    Math.round(bufferedFraction * (double) sequence.getSizeBytes())))
+        .map(
+            blocks ->
+                Iterators.transform(
+                    blocks,
+                    block -> {
+                      blockListener.accept(block);
+                      return block;
+                    }))
+        .toList();
+  }
+}
