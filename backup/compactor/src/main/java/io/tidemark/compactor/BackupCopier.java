@@ -378,7 +378,9 @@ public record BackupCopier(
 
   private void verifyCopy(Backup staged, VerificationPosition position, long toTs) {
     try {
-      new BackupVerifier(VerificationRequest.FULL.withToTs(toTs), resources)
+      new BackupVerifier(
+              VerificationRequest.FULL.withToTs(toTs).withDepth(VerificationRequest.Depth.BLOCKS),
+              resources)
           .verifyBackup(staged, position, ScanTotals.EMPTY, _ -> {});
     } catch (DamagedBackupException e) {
       throw new DamagedBackupException(

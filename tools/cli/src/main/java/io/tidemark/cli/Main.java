@@ -7,6 +7,7 @@ import io.tidemark.cli.command.ExitCode;
 import io.tidemark.cli.option.Converters;
 import io.tidemark.runtime.concurrent.CarrierCompensator;
 import io.tidemark.runtime.rpc.EventLoops;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -27,7 +28,11 @@ public final class Main {
   public static void main(String[] arguments) {
     var _ = CarrierCompensator.start();
     // System.out would hide write errors, such as a full disk, from PrintWriter.checkError().
-    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
+    var out =
+        new PrintWriter(
+            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16),
+            false,
+            UTF_8);
     int exitCode = runCommand(out, new PrintWriter(System.err, true, UTF_8), arguments);
     EventLoops.parkThreads();
     System.exit(exitCode);

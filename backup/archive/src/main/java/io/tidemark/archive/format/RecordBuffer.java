@@ -24,6 +24,12 @@ public final class RecordBuffer {
     System.arraycopy(source, sourceOffset, data, offset, length);
   }
 
+  /** Appends a copy of that record, with its big-endian commit timestamp in front of its key. */
+  public void addRecordWithTimePrefix(byte[] source, int sourceOffset) {
+    int offset = allocateBytes(Records.getSize(source, sourceOffset) + Long.BYTES);
+    Records.copyWithTimePrefix(source, sourceOffset, data, offset);
+  }
+
   private int allocateBytes(int length) {
     int offset = size;
     size = Math.addExact(size, length);

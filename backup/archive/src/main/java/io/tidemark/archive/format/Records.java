@@ -265,6 +265,18 @@ public final class Records {
     return changes;
   }
 
+  static void copyWithTimePrefix(byte[] source, int sourceOffset, byte[] data, int offset) {
+    System.arraycopy(source, sourceOffset, data, offset, HEADER_BYTES);
+    UINT16.set(data, offset, (char) (getKeyLength(source, sourceOffset) + Long.BYTES));
+    INT64.set(data, getKeyOffset(offset), Long.reverseBytes(getCommitTs(source, sourceOffset)));
+    System.arraycopy(
+        source,
+        getKeyOffset(sourceOffset),
+        data,
+        getKeyOffset(offset) + Long.BYTES,
+        getSize(source, sourceOffset) - HEADER_BYTES);
+  }
+
   static void encodeChange(Change change, byte[] data, int offset) {
     byte[] key = change.key().getBytes();
     ByteString value = change.value();

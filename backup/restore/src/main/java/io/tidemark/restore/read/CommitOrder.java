@@ -26,12 +26,28 @@ final class CommitOrder {
 
   private CommitOrder() {}
 
-  /** Returns the records of {@code blocks} with prefixed keys, as one sorted block. */
+  /** Returns the records of a sorted sequence of blocks with prefixed keys, as one sorted block. */
   static byte[] prefixKeys(List<byte[]> blocks) {
-    return sortRecords(
-        blocks.stream()
-            .flatMap(block -> Records.decodeChanges(block).stream())
-            .map(CommitOrder::addPrefix));
+    byte[] records =
+        blocks.size() == 1 ? blocks.getFirst() : Bytes.concat(blocks.toArray(byte[][]::new));
+    int recordCount = 0;
+    long[] order = new long[records.length / Records.HEADER_BYTES];
+    for (int offset = 0; offset < records.length; offset += Records.getSize(records, offset)) {
+      order[recordCount++] = Records.getCommitTs(records, offset);
+    }
+    long[] times = Arrays.copyOf(order, recordCount);
+    Arrays.sort(times);
+    // The rank of the time, and then the offset, which already orders the keys.
+    for (int index = 0, offset = 0; index < recordCount; index++) {
+      order[index] = ((long) Arrays.binarySearch(times, order[index]) << Integer.SIZE) | offset;
+      offset += Records.getSize(records, offset);
+    }
+    Arrays.sort(order, 0, recordCount);
+    var buffer = new RecordBuffer(records.length + recordCount * Long.BYTES);
+    for (int index = 0; index < recordCount; index++) {
+      buffer.addRecordWithTimePrefix(records, (int) order[index]);
+    }
+    return buffer.getData();
   }
 
   /**

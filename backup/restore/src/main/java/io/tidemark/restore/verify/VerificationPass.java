@@ -115,7 +115,7 @@ final class VerificationPass {
 
   private void verifySteps(List<VerificationStep> steps) {
     try (LocalFileScanner scanner = new LocalFileScanner(backup, resources, _ -> {})) {
-      if (isFull()) {
+      if (readsBlocks()) {
         maxPendingCount = PENDING_READS_PER_THREAD * scanner.getConcurrency();
       }
       try {
@@ -142,7 +142,7 @@ final class VerificationPass {
         finishReads(0); // The parent's verification needs the memory.
       }
       case VerificationStep.Snapshot(SnapshotEntry entry) -> {
-        if (isFull()) {
+        if (readsBlocks()) {
           StoredManifest manifest = backup.readSnapshotManifest(entry);
           submitFiles(
               step,
@@ -156,7 +156,7 @@ final class VerificationPass {
             position -> position.finishSnapshot(entry.getSnapshotTs()));
       }
       case VerificationStep.CompactedLog log -> {
-        if (isFull()) {
+        if (readsBlocks()) {
           submitFiles(
               step,
               backup.readCompactedManifest(log.entry()).getFilesList().stream(),
@@ -166,7 +166,7 @@ final class VerificationPass {
         submitLastRead(
             step,
             () -> {
-              if (!isFull()) {
+              if (!readsBlocks()) {
                 Inventory.checkLog(backup, log.entry(), request.ranges());
               }
               return ScanTotals.EMPTY;
@@ -177,7 +177,12 @@ final class VerificationPass {
         finishReads(0); // The sort needs the memory.
         // Every shard reads it: one that starts later may find these times in a compacted log.
         submitRead(
-            () -> isFull() ? sortLog(log, ranges) : scanLog(log, ranges, scanner.selectFooters()),
+            () ->
+                switch (request.depth()) {
+                  case STRUCTURE -> scanLog(log, ranges, scanner.selectFooters());
+                  case BLOCKS -> scanLog(log, ranges, scanner);
+                  case FULL -> sortLog(log, ranges);
+                },
             position -> position.finishLog(log.untilTs()));
       }
     }
@@ -237,7 +242,7 @@ final class VerificationPass {
 
   /** A full verification has read the files, and still has to prove that they cover the ranges. */
   private ScanTotals checkSnapshot(SnapshotEntry entry, KeyRanges ranges, FileScanner scanner) {
-    if (isFull()) {
+    if (readsBlocks()) {
       new BackupScan(backup, ranges, scanner.selectFooters(), ScanObserver.NONE)
           .scanSnapshot(entry);
     } else {
@@ -267,7 +272,7 @@ final class VerificationPass {
     return scan.getTotals();
   }
 
-  private boolean isFull() {
-    return request.depth() == VerificationRequest.Depth.FULL;
+  private boolean readsBlocks() {
+    return request.depth() != VerificationRequest.Depth.STRUCTURE;
   }
 }

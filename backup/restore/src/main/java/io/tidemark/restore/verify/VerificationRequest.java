@@ -16,6 +16,8 @@ public record VerificationRequest(
   public enum Depth {
     /** Manifests, listings of their files, and the footers of segments. */
     STRUCTURE,
+    /** Every block, without the sort that compares the copies of a version in the segments. */
+    BLOCKS,
     /** Every block. */
     FULL
   }

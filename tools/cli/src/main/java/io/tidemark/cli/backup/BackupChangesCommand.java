@@ -1,6 +1,7 @@
 package io.tidemark.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
@@ -10,6 +11,7 @@ import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.catalog.HistoryPeriod;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.command.JsonLines;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.read.BackupReader;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -48,6 +51,8 @@ import picocli.CommandLine.Option;
       "  tidemark backup changes --storage s3://backups/prod --task payments --from now --follow"
     })
 final class BackupChangesCommand extends BaseCommand {
+  private static final int MAX_PENDING_BYTES = 48 << 10;
+
   private record Write(
       @JsonTimestamp long commitTs, String commitTime, String key, @Nullable String value) {}
 
@@ -126,6 +131,9 @@ final class BackupChangesCommand extends BaseCommand {
 
   @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
+  private final Supplier<JsonLines> pendingLines =
+      Suppliers.memoize(() -> new JsonLines(rangeOptions.getEncoding()));
+
   @Override
   protected void execute() {
     if (countInterval != null && printsPreviousValues) {
@@ -164,6 +172,7 @@ final class BackupChangesCommand extends BaseCommand {
           this::printWrite,
           this::printRangeDelete,
           resolvedTs -> {
+            printPendingLines();
             printJsonLine(new Resolved(resolvedTs));
             checkOutput();
           },
@@ -217,21 +226,36 @@ final class BackupChangesCommand extends BaseCommand {
           (change, previous) ->
               printJsonLine(new Replacement(formatWrite(change), formatValue(previous))));
     } else {
-      reader.exportChanges(period.fromTs(), period.toTs(), ranges, consumer, deleteConsumer);
+      try {
+        reader.exportChanges(period.fromTs(), period.toTs(), ranges, consumer, deleteConsumer);
+      } finally {
+        printPendingLines();
+      }
     }
   }
 
   private void printWrite(Change change) {
-    Write write = formatWrite(change);
     String operator = change.mergeOperator();
+    if (operator == null) {
+      pendingLines.get().addWrite(change);
+      if (pendingLines.get().getSizeBytes() >= MAX_PENDING_BYTES) {
+        printPendingLines();
+      }
+      return;
+    }
+    printPendingLines();
+    Write write = formatWrite(change);
     printJsonLine(
-        operator == null
-            ? write
-            : new Merge(
-                write.commitTs(), write.commitTime(), write.key(), operator, write.value()));
+        new Merge(write.commitTs(), write.commitTime(), write.key(), operator, write.value()));
+  }
+
+  private void printPendingLines() {
+    getOut().write(pendingLines.get().takeText());
+    checkOutput();
   }
 
   private void printRangeDelete(RangeDelete delete) {
+    printPendingLines();
     Key endKey = delete.range().endKey();
     printJsonLine(
         new DeletedRange(

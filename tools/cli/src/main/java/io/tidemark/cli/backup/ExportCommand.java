@@ -7,13 +7,12 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.cli.command.BaseCommand;
-import io.tidemark.cli.command.KeyValueDocument;
+import io.tidemark.cli.command.JsonLines;
 import io.tidemark.cli.option.Encoding;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
-import io.tidemark.runtime.text.Json;
 import io.tidemark.storage.ObjectStore;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -84,11 +83,8 @@ public final class ExportCommand extends BaseCommand {
   }
 
   private static String formatLines(List<Change> changes, Encoding encoding) {
-    var lines = new StringBuilder();
-    for (Change change : changes) {
-      var document = KeyValueDocument.of(change.key(), requireNonNull(change.value()), encoding);
-      lines.append(Json.MAPPER.writeValueAsString(document)).append('\n');
-    }
-    return lines.toString();
+    var lines = new JsonLines(encoding);
+    changes.forEach(change -> lines.addPair(change.key(), requireNonNull(change.value())));
+    return lines.takeText();
   }
 }

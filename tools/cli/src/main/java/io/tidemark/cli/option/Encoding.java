@@ -27,13 +27,13 @@ public enum Encoding {
     }
 
     @Override
-    public String formatBytes(byte[] bytes) {
+    public byte[] formatUtf8(byte[] bytes) {
       if (!Utf8.isWellFormed(bytes)) {
         throw new InvalidInputException(
             "a key or value is not valid UTF-8; use --encoding hex: "
                 + abbreviateText(HEX.formatBytes(bytes)));
       }
-      return new String(bytes, UTF_8);
+      return bytes;
     }
   },
 
@@ -49,8 +49,8 @@ public enum Encoding {
     }
 
     @Override
-    public String formatBytes(byte[] bytes) {
-      return HexFormat.of().formatHex(bytes);
+    public byte[] formatUtf8(byte[] bytes) {
+      return HexFormat.of().formatHex(bytes).getBytes(UTF_8);
     }
   };
 
@@ -58,7 +58,12 @@ public enum Encoding {
 
   public abstract byte[] parseBytes(String text);
 
-  public abstract String formatBytes(byte[] bytes);
+  /** Returns the text form in UTF-8, which may be {@code bytes} itself. */
+  public abstract byte[] formatUtf8(byte[] bytes);
+
+  public String formatBytes(byte[] bytes) {
+    return new String(formatUtf8(bytes), UTF_8);
+  }
 
   /** Parses a key, and checks it against the store's size limits. */
   public Key parseKey(String text) {
