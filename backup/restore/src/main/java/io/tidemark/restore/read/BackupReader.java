@@ -266,6 +266,18 @@ public final class BackupReader {
         current -> sortChanges(current, afterTs, untilTs, ranges, rangeDeletes));
   }
 
+  /**
+   * Returns the newest proven write of each key with {@code afterTs < commitTs <= untilTs}. The
+   * source must have neither merge records nor range deletes.
+   */
+  public ExternalSorter sortNewestWrites(long afterTs, long untilTs, KeyRanges ranges) {
+    checkInterval(backup, afterTs, untilTs);
+    return sortVersions(
+        ranges,
+        new TreeSet<>(),
+        scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS));
+  }
+
   /** Returns the records of {@code blocks} in {@link CommitOrder}. */
   ExternalSorter sortBlocksByCommitTs(List<byte[]> blocks) {
     return fillSorter(

@@ -7,6 +7,7 @@ import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.HistoryPeriod;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.restore.read.BackupReader;
@@ -30,6 +31,16 @@ record LiveHistory(List<TaskRecord> liveTasks) {
         .filter(task -> task.spec().startTs() <= timestamp)
         .map(task -> task.spec().ranges())
         .reduce(ranges, KeyRanges::subtract);
+  }
+
+  /** Returns whether a task that is not paused uploads to {@code backup}, which is no copy. */
+  boolean isWrittenByRunningTask(Backup backup) {
+    return liveTasks.stream()
+            .anyMatch(
+                task ->
+                    task.getIncarnation().equals(backup.layout().incarnation())
+                        && task.intent() != TaskIntent.PAUSE)
+        && !backup.store().containsObject(backup.layout().getCopyMarkerName());
   }
 
   /** Returns whether a live task has {@code point} in the history of its ancestors. */

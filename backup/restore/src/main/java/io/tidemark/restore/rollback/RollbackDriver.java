@@ -4,17 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.api.restore.RollbackTarget.StoredRollback;
 import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.StoreAdapter;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.WriteLosses;
@@ -55,6 +60,8 @@ public final class RollbackDriver implements AutoCloseable {
   private static final RetryPolicy RETRY_POLICY =
       RetryPolicy.ofBackoff(Duration.ofMillis(500), Duration.ofSeconds(5)).withMaxAttempts(5);
 
+  private static final Duration MAX_HEALTHY_LAG = Duration.ofSeconds(2);
+
   public enum Event {
     /** The ranges have become read-only. */
     FENCED,
@@ -79,7 +86,7 @@ public final class RollbackDriver implements AutoCloseable {
   private final MetadataClient metadata;
   private final RollbackTarget target;
   private final RollbackRegistry registry;
-  private final UndoGuard undoGuard;
+  private final UndoGuard.CheckpointWaiter waiter;
   private final OperationRunner runner;
   private final RollbackOperation.Context context;
 
@@ -96,7 +103,7 @@ public final class RollbackDriver implements AutoCloseable {
     this.clusterId = config.clusterId();
     this.resources = resources;
     this.listener = listener;
-    undoGuard = new UndoGuard(waiter);
+    this.waiter = waiter;
     metadata = MetadataClient.connect(config);
     target = adapter.openRollbackTarget(config, metadata);
     registry = new RollbackRegistry(metadata);
@@ -104,8 +111,11 @@ public final class RollbackDriver implements AutoCloseable {
     context = new RollbackOperation.Context(metadata, target, listener, this::stageRollback);
   }
 
-  /** Returns what a rollback to {@code point} would write now. It changes nothing. */
-  public RollbackSummary previewRollback(RollbackScope scope, RecoveryPoint point) {
+  /**
+   * Passes what a rollback to {@code point} would write now to {@code sink}. It changes nothing.
+   */
+  public RollbackSummary previewRollback(
+      RollbackScope scope, RecoveryPoint point, StateDifference.WriteSink sink) {
     checkTarget(scope, point);
     KeyRanges ranges = scope.mapRanges(point.ranges());
     registry.listRollbacks().stream()
@@ -113,15 +123,20 @@ public final class RollbackDriver implements AutoCloseable {
         .filter(rollback -> rollback.phase() != PendingRollback.Phase.ABORTING)
         .forEach(rollback -> logger.warn("{}", rollback.createConflict().getMessage()));
     if (!scope.addsPrefix()) {
-      return compareState(
-          scope, point, () -> new StateDifference(target.scanRanges(ranges), (_, _) -> {}));
+      return compareState(scope, point, () -> new StateDifference(target.scanRanges(ranges), sink));
     }
     RollbackTarget.SpaceCheck spaceCheck = target.beginSpaceCheck(ranges);
     RollbackSummary summary =
         compareState(
             scope,
             point,
-            () -> new StateDifference(target.scanRanges(ranges), spaceCheck::addWrite));
+            () ->
+                new StateDifference(
+                    target.scanRanges(ranges),
+                    (key, value, liveValue) -> {
+                      spaceCheck.addWrite(key, value);
+                      sink.addWrite(key, value, liveValue);
+                    }));
     spaceCheck.checkDiskSpace();
     return summary;
   }
@@ -283,7 +298,16 @@ public final class RollbackDriver implements AutoCloseable {
 
   private void waitForUndo(RollbackScope scope, KeyRanges ranges, long timestamp) {
     if (!scope.addsPrefix()) {
-      undoGuard.waitForBackup(LiveHistory.read(metadata), ranges, timestamp);
+      new UndoGuard(waiter).waitForBackup(LiveHistory.read(metadata), ranges, timestamp);
+    }
+  }
+
+  /** The ranges are read-only, so a stalled backup ends the rollback after one timeout. */
+  private void waitWithoutRetries(RollbackScope scope, KeyRanges ranges, long timestamp) {
+    try {
+      waitForUndo(scope, ranges, timestamp);
+    } catch (UnavailableException e) {
+      throw new TidemarkException(requireNonNull(e.getMessage()), e);
     }
   }
 
@@ -301,21 +325,77 @@ public final class RollbackDriver implements AutoCloseable {
     // Each attempt sends all writes, and the groups confirm their number.
     var _ = WriteLosses.of(metadata).recordRestart(rollback.id());
     Supplier<RollbackTarget.Staging> staging =
-        Suppliers.memoize(() -> target.fenceRanges(rollback.id(), rollback.ranges()));
-    RollbackSummary summary =
-        compareState(
-            rollback.scope(),
-            point,
+        Suppliers.memoize(
             () -> {
-              StateDifference.WriteSink sink = staging.get()::addWrite;
+              RollbackTarget.Staging fenced = target.fenceRanges(rollback.id(), rollback.ranges());
               listener.onEvent(Event.FENCED, rollback);
-              if (rollback.scope().addsPrefix()) {
-                checkEmpty(rollback.ranges());
-              }
-              return new StateDifference(target.scanRanges(rollback.ranges()), sink);
+              return fenced;
             });
-    return new PendingRollback.Staged(
-        summary, target.fetchTimestamp(), staging.get().finishStaging());
+    Supplier<Long> fenceTs =
+        Suppliers.memoize(
+            () -> {
+              var _ = staging.get();
+              return target.fetchTimestamp();
+            });
+    StateDifference.WriteSink sink = (key, value, _) -> staging.get().addWrite(key, value);
+    RollbackSummary summary =
+        compareByLog(rollback.scope(), point, fenceTs, sink)
+            .orElseGet(
+                () ->
+                    compareState(
+                        rollback.scope(),
+                        point,
+                        () -> {
+                          var _ = staging.get();
+                          if (rollback.scope().addsPrefix()) {
+                            checkEmpty(rollback.ranges());
+                          }
+                          return new StateDifference(target.scanRanges(rollback.ranges()), sink);
+                        }));
+    return new PendingRollback.Staged(summary, fenceTs.get(), staging.get().finishStaging());
+  }
+
+  /**
+   * Returns empty, with nothing passed to {@code sink}, unless the backup of {@code point} has
+   * every write since then.
+   *
+   * @param fenceTs fences the ranges, and returns a time after their last commit
+   */
+  private Optional<RollbackSummary> compareByLog(
+      RollbackScope scope,
+      RecoveryPoint point,
+      Supplier<Long> fenceTs,
+      StateDifference.WriteSink sink) {
+    if (scope.addsPrefix()
+        || point.backup().isWindowPinned()
+        || !LiveHistory.read(metadata).isWrittenByRunningTask(point.backup())) {
+      return Optional.empty();
+    }
+    long startTs = target.fetchTimestamp();
+    StateChecksum checksum =
+        new BackupReader(point.backup(), resources)
+            .computeChecksum(point.timestamp(), point.ranges());
+    try (var difference = new LoggedDifference(point, resources)) {
+      try {
+        difference.catchUp();
+        // Another task may protect the ranges, and this one must not stall behind the fence.
+        if (difference.getReadTs() < Timestamps.minus(startTs, MAX_HEALTHY_LAG)) {
+          return Optional.empty();
+        }
+        waitWithoutRetries(scope, point.ranges(), fenceTs.get());
+        difference.readPeriod();
+        if (difference.getReadTs() < fenceTs.get()) {
+          waiter.waitForCheckpoint(scope.task(), fenceTs.get());
+          difference.readPeriod();
+        }
+      } catch (DamagedBackupException | KeysetException | UnavailableException e) {
+        logger.warn("Comparing all keys, because the log is unreadable: {}", e.getMessage());
+        return Optional.empty();
+      }
+      return difference.getReadTs() < fenceTs.get()
+          ? Optional.empty()
+          : Optional.of(difference.addWrites(sink, checksum));
+    }
   }
 
   private RollbackSummary compareState(

@@ -12,11 +12,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the desired pairs with the live ones, into the writes that make them equal. Pure. */
-final class StateDifference {
+public final class StateDifference {
   @FunctionalInterface
-  interface WriteSink {
-    /** A null {@code value} is a delete. */
-    void addWrite(Key key, @Nullable ByteString value);
+  public interface WriteSink {
+    /** A null {@code value} is a delete, and a null {@code liveValue} an absent key. */
+    void addWrite(Key key, @Nullable ByteString value, @Nullable ByteString liveValue);
   }
 
   private final PeekingIterator<Map.Entry<Key, ByteString>> livePairs;
@@ -37,10 +37,11 @@ final class StateDifference {
     deleteKeysBelow(key);
     checksum = checksum.plus(StateChecksum.of(key.getBytes(), value.toByteArray()));
     boolean isLive = livePairs.hasNext() && requireNonNull(livePairs.peek()).getKey().equals(key);
-    if (!isLive || !requireNonNull(livePairs.next()).getValue().equals(value)) {
+    ByteString liveValue = isLive ? requireNonNull(livePairs.next()).getValue() : null;
+    if (!value.equals(liveValue)) {
       putCount++;
       logicalBytes += key.size() + value.size();
-      sink.addWrite(key, value);
+      sink.addWrite(key, value, liveValue);
     }
   }
 
@@ -51,10 +52,10 @@ final class StateDifference {
 
   private void deleteKeysBelow(Key endKey) {
     while (livePairs.hasNext() && requireNonNull(livePairs.peek()).getKey().compareTo(endKey) < 0) {
-      Key key = requireNonNull(livePairs.next()).getKey();
+      Map.Entry<Key, ByteString> live = requireNonNull(livePairs.next());
       deleteCount++;
-      logicalBytes += key.size();
-      sink.addWrite(key, null);
+      logicalBytes += live.getKey().size();
+      sink.addWrite(live.getKey(), null, live.getValue());
     }
   }
 }

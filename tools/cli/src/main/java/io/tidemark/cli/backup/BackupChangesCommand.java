@@ -9,7 +9,9 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.HistoryPeriod;
+import io.tidemark.catalog.IncarnationSelector;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.JsonLines;
 import io.tidemark.cli.option.RangeOptions;
@@ -71,15 +73,19 @@ final class BackupChangesCommand extends BaseCommand {
 
   private record Resolved(@JsonTimestamp long resolvedTs) {}
 
-  /** Converts {@code earliest} to an empty result. */
-  static final class FromConverter implements ITypeConverter<OptionalLong> {
+  /** The value of {@code --from}. Its timestamp is empty for {@code earliest}. */
+  record StartTime(OptionalLong timestamp, boolean isRelative) {}
+
+  static final class FromConverter implements ITypeConverter<StartTime> {
     @Override
-    public OptionalLong convert(String text) {
-      return switch (text) {
-        case "earliest" -> OptionalLong.empty();
-        case "now" -> OptionalLong.of(Timestamps.fromInstant(Instant.now()));
-        default -> OptionalLong.of(new TimestampConverter().convert(text));
-      };
+    public StartTime convert(String text) {
+      return new StartTime(
+          switch (text) {
+            case "earliest" -> OptionalLong.empty();
+            case "now" -> OptionalLong.of(Timestamps.fromInstant(Instant.now()));
+            default -> OptionalLong.of(new TimestampConverter().convert(text));
+          },
+          text.startsWith("-"));
     }
   }
 
@@ -93,8 +99,8 @@ final class BackupChangesCommand extends BaseCommand {
       description =
           "Print the writes after this time: 'earliest', 'now', "
               + TimestampConverter.FORMATS
-              + ".")
-  private OptionalLong fromTs;
+              + ". A relative time before the window starts at the window.")
+  private StartTime startTime;
 
   @Option(
       names = "--to",
@@ -156,7 +162,33 @@ final class BackupChangesCommand extends BaseCommand {
     }
   }
 
+  /** Returns {@code --from}, or the start of the window if that follows a relative time. */
+  private OptionalLong resolveFromTs(Backup backup, long toTs) {
+    if (!startTime.isRelative()) {
+      return startTime.timestamp();
+    }
+    HistoryPeriod first = backupOptions.listPeriods(backup, startTime.timestamp(), toTs).getFirst();
+    long earliestTs = first.backup().getEarliestTs();
+    if (first.fromTs() >= earliestTs) {
+      return startTime.timestamp();
+    }
+    printProgress(
+        "--from is before the restorable window, so the listing starts at "
+            + Timestamps.format(earliestTs));
+    return OptionalLong.of(earliestTs);
+  }
+
   private void followChanges(KeyRanges ranges) {
+    OptionalLong fromTs = startTime.timestamp();
+    if (startTime.isRelative()) {
+      try (ObjectStore store = backupOptions.openStore()) {
+        IncarnationSelector selector = backupOptions.createSelector(store);
+        fromTs =
+            resolveFromTs(
+                Backup.open(store, selector.selectForFollowing(fromTs), selector.encryption()),
+                Long.MAX_VALUE);
+      }
+    }
     try (var loop =
         new FollowLoop(
             backupOptions::openStore,
@@ -192,10 +224,11 @@ final class BackupChangesCommand extends BaseCommand {
     try (ObjectStore store = backupOptions.openStore()) {
       RecoveryPoint.readTarget(
           store,
-          backupOptions.selectLocation(store, fromTs, target.findTimestamp()),
+          backupOptions.selectLocation(store, startTime.timestamp(), target.findTimestamp()),
           target,
           ranges,
           point -> {
+            OptionalLong fromTs = resolveFromTs(point.backup(), point.timestamp());
             for (HistoryPeriod period :
                 backupOptions.listPeriods(point.backup(), fromTs, point.timestamp())) {
               if (!finished.contains(period.backup().layout())) {

@@ -11,9 +11,12 @@ import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback;
 import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.rollback.RollbackSummary;
+import io.tidemark.restore.rollback.StateDifference;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -76,6 +79,13 @@ public final class RollbackCommand extends BaseCommand {
       description = "Drop the task's unfinished rollback, and make its ranges writable.")
   private boolean abort;
 
+  @Option(
+      names = "--plan",
+      paramLabel = "FILE",
+      description =
+          "Change nothing, and write the difference to this new file as input for 'kv apply'. Each line repairs one key, unless that has changed meanwhile.")
+  private @Nullable Path planPath;
+
   @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
   @Override
@@ -83,6 +93,12 @@ public final class RollbackCommand extends BaseCommand {
     if (abort && confirmed) {
       throw createUsageError("--abort and --yes are mutually exclusive");
     }
+    if (planPath != null && (abort || confirmed)) {
+      throw createUsageError("--plan excludes --yes and --abort");
+    }
+    Optional<RollbackPlanFile> plan =
+        Optional.ofNullable(planPath)
+            .map(path -> new RollbackPlanFile(path, rangeOptions.getEncoding()));
     if (!abort && (target == null || !rangeOptions.isSpecified())) {
       throw createUsageError("a rollback needs --to, and --range or --prefix");
     }
@@ -106,13 +122,20 @@ public final class RollbackCommand extends BaseCommand {
         printRollback(runner.runRollback(requireNonNull(target)));
       } else {
         printPreview(
-            runner.readTarget(requireNonNull(target), point -> createPreview(runner, point)));
+            runner.readTarget(requireNonNull(target), point -> createPreview(runner, point, plan)));
       }
     }
   }
 
-  private static Preview createPreview(RollbackRunner runner, RecoveryPoint point) {
-    RollbackSummary summary = runner.previewRollback(point);
+  private static Preview createPreview(
+      RollbackRunner runner, RecoveryPoint point, Optional<RollbackPlanFile> plan) {
+    Function<StateDifference.WriteSink, Preview> compare =
+        sink -> createPreview(runner, point, runner.previewRollback(point, sink));
+    return plan.isPresent() ? plan.get().writePlan(compare) : compare.apply((_, _, _) -> {});
+  }
+
+  private static Preview createPreview(
+      RollbackRunner runner, RecoveryPoint point, RollbackSummary summary) {
     return new Preview(
         point.backup().layout().incarnation().value(),
         point.timestamp(),
@@ -125,7 +148,7 @@ public final class RollbackCommand extends BaseCommand {
   private void printPreview(Preview preview) {
     printResult(
         preview,
-        "A rollback to %s would put %,d keys and delete %,d.%nTransactions that it would undo only in part, because they also wrote other ranges of the task: %s%nChecksum: %s%nNothing has changed. To apply it, run the command with --to %d --yes."
+        "A rollback to %s would put %,d keys and delete %,d.%nTransactions that it would undo only in part, because they also wrote other ranges of the task: %s%nChecksum: %s%nNothing has changed. To apply it, %s."
             .formatted(
                 Timestamps.format(preview.restoredTs()),
                 preview.putCount(),
@@ -135,7 +158,9 @@ public final class RollbackCommand extends BaseCommand {
                     : "about %,d up to the checkpoint"
                         .formatted(preview.crossingTransactionCount()),
                 preview.checksum(),
-                preview.restoredTs()));
+                planPath == null
+                    ? "run the command with --to %d --yes".formatted(preview.restoredTs())
+                    : "review %s, and pass it to 'tidemark kv apply'".formatted(planPath)));
   }
 
   private void printRollback(PendingRollback rollback) {

@@ -13,6 +13,7 @@ import io.tidemark.restore.rollback.PendingRollback;
 import io.tidemark.restore.rollback.RollbackDriver;
 import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.rollback.RollbackSummary;
+import io.tidemark.restore.rollback.StateDifference;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.storage.ObjectStore;
@@ -60,7 +61,11 @@ final class RollbackRunner implements AutoCloseable {
   }
 
   RollbackSummary previewRollback(RecoveryPoint point) {
-    return driver.previewRollback(scope, point);
+    return previewRollback(point, (_, _, _) -> {});
+  }
+
+  RollbackSummary previewRollback(RecoveryPoint point, StateDifference.WriteSink sink) {
+    return driver.previewRollback(scope, point, sink);
   }
 
   OptionalLong countCrossingCommits(RecoveryPoint point) {
