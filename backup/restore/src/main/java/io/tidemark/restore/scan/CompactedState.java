@@ -44,26 +44,32 @@ public final class CompactedState {
 
   /** Reads the manifests. It does not check that the snapshot's files cover the task's ranges. */
   public CompactedState(Backup backup, long timestamp) {
+    this(backup, timestamp, KeyRanges.ALL);
+  }
+
+  /** Keeps only the files of {@code ranges}, outside which it must not be read. */
+  CompactedState(Backup backup, long timestamp, KeyRanges ranges) {
     this.backup = backup;
-    root = addLayers(backup, timestamp);
+    root = addLayers(backup, timestamp, ranges);
   }
 
   /** Returns the period that starts at the snapshot with files. */
-  private HistoryPeriod addLayers(Backup source, long untilTs) {
+  private HistoryPeriod addLayers(Backup source, long untilTs, KeyRanges ranges) {
     SnapshotEntry snapshot = source.findSnapshot(untilTs);
     long snapshotTs = snapshot.getSnapshotTs();
     // A log file can hold a put from before the snapshot without the delete that followed it.
-    var logs = new CompactedLogScan(source, new RecordFilter(KeyRanges.ALL, snapshotTs, untilTs));
+    var logs = new CompactedLogScan(source, new RecordFilter(ranges, snapshotTs, untilTs));
     layers.add(new Layer(logs.listFiles(rangeDeletes::add), snapshotTs, untilTs));
     if (logs.getEndTs() < untilTs) {
       uncompactedPeriods.add(new HistoryPeriod(source, logs.getEndTs(), untilTs));
     }
     if (source.isInherited(snapshot)) {
-      return addLayers(source.openParent(), source.getParentLink().restoredTs());
+      return addLayers(source.openParent(), source.getParentLink().restoredTs(), ranges);
     }
     StoredManifest manifest = source.readSnapshotManifest(snapshot);
     layers.add(
-        new Layer(manifest.streamFiles().toList(), Long.MIN_VALUE, manifest.getRestorableTs()));
+        new Layer(
+            manifest.streamFiles(ranges).toList(), Long.MIN_VALUE, manifest.getRestorableTs()));
     return new HistoryPeriod(source, snapshotTs, untilTs);
   }
 

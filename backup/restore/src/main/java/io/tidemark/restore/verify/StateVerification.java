@@ -1,29 +1,16 @@
 package io.tidemark.restore.verify;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Streams;
 import io.tidemark.api.DamagedBackupException;
-import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
-import io.tidemark.api.feed.RangeDelete;
-import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.catalog.Backup;
-import io.tidemark.catalog.HistoryPeriod;
-import io.tidemark.catalog.Inventory;
 import io.tidemark.restore.scan.BackupScan;
-import io.tidemark.restore.scan.CompactedState;
-import io.tidemark.restore.scan.LocalFileScanner;
-import io.tidemark.restore.scan.ScanObserver;
+import io.tidemark.restore.scan.ProvenState;
 import io.tidemark.restore.scan.ScanTotals;
-import io.tidemark.restore.sort.ExternalSorter;
-import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
-import io.tidemark.restore.sort.VersionPolicy;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.concurrent.ThreadPool;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 
@@ -43,7 +30,6 @@ final class StateVerification {
   private final long timestamp;
   private final KeyRanges ranges;
   private final SortResources resources;
-  private final List<RangeDelete> uncompactedDeletes = new ArrayList<>();
   private ScanTotals totals = ScanTotals.EMPTY;
 
   StateVerification(Backup backup, long timestamp, KeyRanges ranges, SortResources resources) {
@@ -60,73 +46,28 @@ final class StateVerification {
    * @throws DamagedBackupException for some damage, not necessarily the earliest
    */
   StateChecksum verifyState(Runnable sliceListener) {
-    checkCoverage(backup, timestamp);
-    var state = new CompactedState(backup, timestamp);
-    try (var uncompacted = new ExternalSorter(resources, VersionPolicy.ALL);
+    try (var state =
+            new ProvenState(
+                backup, timestamp, ranges, BackupScan.Strictness.ALL_OBJECTS, resources);
         var pool = new ThreadPool("verify-state", resources.threadCount())) {
-      for (HistoryPeriod period : state.listUncompactedPeriods()) {
-        scanSegments(period, uncompacted);
-      }
-      uncompacted.finishInput();
-      uncompacted.consolidateRuns();
+      addTotals(state.getInitialTotals());
+      long threadBytes = state.estimateDistribution().getTotalBytes() / resources.threadCount();
       List<Future<StateChecksum>> slices =
-          splitRanges(state, uncompacted).stream()
-              .map(slice -> pool.submitTask(() -> verifySlice(state, uncompacted, slice)))
+          state.splitRanges(Math.clamp(threadBytes, MIN_SLICE_BYTES, MAX_SLICE_BYTES)).stream()
+              .map(slice -> pool.submitTask(() -> verifySlice(state, slice)))
               .toList();
       StateChecksum checksum = StateChecksum.EMPTY;
       for (Future<StateChecksum> slice : slices) {
         checksum = checksum.plus(Futures.awaitResult(slice));
         sliceListener.run();
       }
-      addTotals(new ScanTotals(state.countFiles(ranges), 0, 0));
       return checksum;
     }
   }
 
-  /** Proves from footers that the snapshot's files, which an ancestor may hold, have no hole. */
-  private void checkCoverage(Backup source, long sourceTs) {
-    source.checkTimestamp(sourceTs);
-    SnapshotEntry snapshot = source.findSnapshot(sourceTs);
-    if (source.isInherited(snapshot)) {
-      Inventory.checkSnapshot(source, snapshot);
-      checkCoverage(source.openParent(), source.getParentLink().restoredTs());
-      return;
-    }
-    try (var scanner = new LocalFileScanner(source, resources, _ -> {})) {
-      new BackupScan(source, ranges, scanner.selectFooters(), ScanObserver.NONE)
-          .scanSnapshot(snapshot);
-    }
-  }
-
-  private void scanSegments(HistoryPeriod period, ExternalSorter sorter) {
-    try (var scanner = new LocalFileScanner(period.backup(), resources, sorter::addSequence)) {
-      var scan = new BackupScan(period.backup(), ranges, scanner, ScanObserver.NONE);
-      scan.scanLog(period.fromTs(), period.toTs(), BackupScan.Strictness.ALL_OBJECTS);
-      addTotals(scan.getTotals());
-      uncompactedDeletes.addAll(scan.listRangeDeletes());
-    }
-  }
-
-  private List<KeyRanges> splitRanges(CompactedState state, ExternalSorter uncompacted) {
-    var distribution =
-        new KeyDistribution(
-            Streams.concat(state.listSamples().stream(), uncompacted.listSamples().stream())
-                .toList());
-    long threadBytes = distribution.estimateBytes(ranges.getSpan()) / resources.threadCount();
-    return distribution
-        .splitRange(KeyRange.ALL, Math.clamp(threadBytes, MIN_SLICE_BYTES, MAX_SLICE_BYTES))
-        .stream()
-        .map(ranges::intersect)
-        .filter(slice -> !slice.isEmpty())
-        .toList();
-  }
-
-  private StateChecksum verifySlice(
-      CompactedState state, ExternalSorter uncompacted, KeyRanges slice) {
+  private StateChecksum verifySlice(ProvenState state, KeyRanges slice) {
     return state.readRecords(
         slice,
-        Iterators.concat(Iterators.transform(slice.iterator(), uncompacted::readBlocks)),
-        uncompactedDeletes,
         new SortResources(resources.temporaryDirectory(), resources.getBytesPerThread(), 1),
         block -> addTotals(ScanTotals.ofBlock(block)),
         RecordCursor::computeChecksum);

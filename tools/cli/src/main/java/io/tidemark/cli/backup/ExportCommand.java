@@ -13,9 +13,12 @@ import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.read.StateStream;
 import io.tidemark.storage.ObjectStore;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,17 +68,23 @@ public final class ExportCommand extends BaseCommand {
             .formatted(
                 Timestamps.format(point.timestamp()), point.backup().layout().incarnation()));
     var hasOutput = new AtomicBoolean();
+    Function<List<Change>, String> formatPage = page -> formatLines(page, encoding);
+    Consumer<String> printLines =
+        lines -> {
+          hasOutput.set(true);
+          getOut().write(lines);
+          checkOutput();
+        };
     try {
-      new BackupReader(point.backup(), temporaryDirectory.getResources())
-          .exportState(
-              point.timestamp(),
-              point.ranges(),
-              page -> formatLines(page, encoding),
-              lines -> {
-                hasOutput.set(true);
-                getOut().write(lines);
-                checkOutput();
-              });
+      if (target instanceof RecoveryTarget.LatestProvable) {
+        // Damage lowers that time, which is possible only before any output.
+        new BackupReader(point.backup(), temporaryDirectory.getResources())
+            .exportState(point.timestamp(), point.ranges(), formatPage, printLines);
+      } else {
+        var progress = new ProgressEstimate("Exported", this::printProgress);
+        new StateStream<>(point, temporaryDirectory.getResources(), formatPage, printLines)
+            .exportState(progress::reportFraction);
+      }
     } catch (DamagedBackupException e) {
       // This type prevents a second read, which would append to the output.
       throw hasOutput.get() ? new DamagedBackupException(requireNonNull(e.getMessage())) : e;
