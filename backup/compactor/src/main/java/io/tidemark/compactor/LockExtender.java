@@ -2,14 +2,15 @@ package io.tidemark.compactor;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.storage.ObjectLocks;
 import io.tidemark.storage.ObjectLocks.DefaultLock;
+import io.tidemark.storage.ObjectLocks.ObjectVersion;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
-import io.tidemark.storage.ObjectSummary;
 import io.tidemark.storage.StorageAccessException;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * runs from an object's write, but a snapshot or log is needed for as long as it exists. A replaced
  * or deleted object is needed up to that time, so its lock runs from there.
  *
- * <p>It covers every incarnation, and reads no window or manifest, so damage cannot stop it.
+ * <p>It covers every incarnation, and needs no window or manifest, so damage cannot stop it.
  * Thread-safe.
  */
 public final class LockExtender {
@@ -37,7 +38,8 @@ public final class LockExtender {
   /** A lock gets this much more than it needs, so that most passes only read it. */
   private static final Duration EXTRA_PERIOD = Duration.ofDays(1);
 
-  private static final int PARALLEL_REQUESTS = 16;
+  /** A pass at 400,000 writes/s sends about 15 million requests. */
+  private static final int PARALLEL_REQUESTS = 64;
 
   /** A change of {@code period} starts a pass at once. */
   private record Pass(String storageUrl, TaskName task, Duration period) {}
@@ -107,28 +109,15 @@ public final class LockExtender {
   private static void runPass(
       ObjectStore store, ObjectLocks locks, TaskName task, DefaultLock defaultLock) {
     Instant now = defaultLock.storageTime();
-    // It suffices until the next pass, even if that is one interval late.
-    Instant minEndTime = now.plus(defaultLock.period()).plus(PASS_INTERVAL.multipliedBy(2));
     var firstFailure = new AtomicReference<TidemarkException>();
-    Stream<BooleanSupplier> currentUpdates =
-        store
-            .listObjects(task + "/")
-            .filter(object -> !isRecentSegment(object, now))
-            .map(
-                object ->
-                    () ->
-                        locks.extendLock(
-                            object.name(), defaultLock, minEndTime, minEndTime.plus(EXTRA_PERIOD)));
-    long extendedCount = runUpdates(currentUpdates, firstFailure);
-    Instant minReplacementTime = now.minus(PASS_INTERVAL.multipliedBy(2));
-    Stream<BooleanSupplier> replacedUpdates =
-        locks
-            .listReplacedVersions(task + "/")
-            .filter(version -> version.endTime().isAfter(minReplacementTime))
-            // The coordinator chooses which of these keep a lock.
-            .filter(version -> !version.name().endsWith(ObjectStores.CHECKPOINT_NAME))
-            .map(version -> () -> locks.extendLock(version, defaultLock));
-    extendedCount += runUpdates(replacedUpdates, firstFailure);
+    // The previous pass may have been one interval late, and has left the recent segments.
+    Instant minWriteTime = now.minus(PASS_INTERVAL.multipliedBy(3));
+    long extendedCount =
+        runUpdates(
+            Streams.stream(new LockedVersions(store, locks, task, minWriteTime))
+                .filter(version -> needsLock(version, now))
+                .map(version -> () -> extendLock(locks, version, defaultLock)),
+            firstFailure);
     logger.info("Extended the locks of {} objects of task {}", extendedCount, task);
     TidemarkException failure = firstFailure.get();
     if (failure != null) {
@@ -155,9 +144,27 @@ public final class LockExtender {
         .count();
   }
 
-  /** The next pass finds such a segment deleted, and then needs only one request to lock it. */
-  private static boolean isRecentSegment(ObjectSummary object, Instant now) {
-    return BackupLayout.isSegmentName(object.name())
-        && object.lastModified().isAfter(now.minus(PASS_INTERVAL));
+  private static boolean needsLock(ObjectVersion version, Instant now) {
+    if (version.endTime().isEmpty()) {
+      // The next pass finds such a segment deleted, and then needs only one request to lock it.
+      return !BackupLayout.isSegmentName(version.name())
+          || !version.writeTime().isAfter(now.minus(PASS_INTERVAL));
+    }
+    // The coordinator chooses which replaced checkpoints keep a lock.
+    return version.endTime().get().isAfter(now.minus(PASS_INTERVAL.multipliedBy(2)))
+        && !version.name().endsWith(ObjectStores.CHECKPOINT_NAME);
+  }
+
+  private static boolean extendLock(
+      ObjectLocks locks, ObjectVersion version, DefaultLock defaultLock) {
+    if (version.endTime().isPresent()) {
+      Instant endTime = version.endTime().get().plus(defaultLock.period());
+      // Storage may round the end down to a second.
+      return locks.extendLock(version, defaultLock, endTime, endTime.plusSeconds(1));
+    }
+    // It suffices until the next pass, even if that is one interval late.
+    Instant minEndTime =
+        defaultLock.storageTime().plus(defaultLock.period()).plus(PASS_INTERVAL.multipliedBy(2));
+    return locks.extendLock(version, defaultLock, minEndTime, minEndTime.plus(EXTRA_PERIOD));
   }
 }

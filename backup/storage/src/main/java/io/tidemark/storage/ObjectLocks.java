@@ -16,27 +16,31 @@ public interface ObjectLocks extends AutoCloseable {
   record DefaultLock(String mode, Duration period, Instant storageTime) {}
 
   /**
-   * A version of an object, which a later version or a delete marker replaced at {@code endTime}.
+   * A version of an object.
+   *
+   * @param endTime when a later version or a delete marker replaced it; empty if it is current
    */
-  record ReplacedVersion(String name, String versionId, Instant endTime) {}
+  record ObjectVersion(
+      String name, String versionId, Instant writeTime, Optional<Instant> endTime) {}
 
   /** Returns empty if the bucket has no default retention. */
   Optional<DefaultLock> readDefaultLock();
 
   /**
-   * Locks the current version of {@code name} until {@code newEndTime}, unless its lock lasts until
-   * {@code minEndTime}. A missing object is ignored. The mode of an unexpired lock cannot change,
-   * so only other objects get the mode of {@code defaultLock}.
+   * Locks {@code version} until {@code newEndTime}, unless its lock lasts until {@code minEndTime}.
+   * A missing version is ignored. The mode of an unexpired lock cannot change, so only other
+   * versions get the mode of {@code defaultLock}.
    *
    * @return whether it has changed the lock
    */
-  boolean extendLock(String name, DefaultLock defaultLock, Instant minEndTime, Instant newEndTime);
+  boolean extendLock(
+      ObjectVersion version, DefaultLock defaultLock, Instant minEndTime, Instant newEndTime);
 
-  /** Locks {@code version} for the default period from its replacement on. */
-  boolean extendLock(ReplacedVersion version, DefaultLock defaultLock);
-
-  /** Lists the versions in {@code directory} that are not current, one page at a time. */
-  Stream<ReplacedVersion> listReplacedVersions(String directory);
+  /**
+   * Lists the versions in {@code directory} whose names follow {@code startAfter}, one page at a
+   * time. Unlike in a listing of objects, delete markers do not make a page slow.
+   */
+  Stream<ObjectVersion> listVersions(String directory, String startAfter);
 
   @Override
   void close();

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.api.UnavailableException;
 import io.tidemark.storage.ObjectLocks;
+import io.tidemark.storage.ObjectLocks.DefaultLock;
+import io.tidemark.storage.ObjectLocks.ObjectVersion;
 import io.tidemark.storage.StorageUrl;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -91,30 +93,18 @@ final class S3ObjectLocks implements ObjectLocks {
 
   @Override
   public boolean extendLock(
-      String name, DefaultLock defaultLock, Instant minEndTime, Instant newEndTime) {
-    return extendLock(name, /* versionId= */ null, defaultLock, minEndTime, newEndTime);
-  }
-
-  @Override
-  public boolean extendLock(ReplacedVersion version, DefaultLock defaultLock) {
-    Instant endTime = version.endTime().plus(defaultLock.period());
-    // Storage may round the end down to a second.
-    return extendLock(
-        version.name(), version.versionId(), defaultLock, endTime, endTime.plusSeconds(1));
-  }
-
-  private boolean extendLock(
-      String name,
-      @Nullable String versionId,
-      DefaultLock defaultLock,
-      Instant minEndTime,
-      Instant newEndTime) {
+      ObjectVersion version, DefaultLock defaultLock, Instant minEndTime, Instant newEndTime) {
     return sendRequest(
         "extend the lock of",
-        name,
+        version.name(),
         () -> {
           try {
-            return updateLock(url.prefix() + name, versionId, defaultLock, minEndTime, newEndTime);
+            return updateLock(
+                url.prefix() + version.name(),
+                version.versionId(),
+                defaultLock,
+                minEndTime,
+                newEndTime);
           } catch (NoSuchKeyException _) {
             return false;
           }
@@ -122,10 +112,12 @@ final class S3ObjectLocks implements ObjectLocks {
   }
 
   @Override
-  public Stream<ReplacedVersion> listReplacedVersions(String directory) {
+  public Stream<ObjectVersion> listVersions(String directory, String startAfter) {
     var previous = new AtomicReference<>(new ListedVersion("", null, Instant.MIN));
     return Stream.iterate(
-            Optional.of(listVersionPage(directory, null, null)),
+            Optional.of(
+                listVersionPage(
+                    directory, startAfter.isEmpty() ? null : url.prefix() + startAfter, null)),
             Optional::isPresent,
             page ->
                 page.filter(ListObjectVersionsResponse::isTruncated)
@@ -138,13 +130,14 @@ final class S3ObjectLocks implements ObjectLocks {
             version -> {
               ListedVersion next = previous.getAndSet(version);
               return Stream.ofNullable(version.versionId())
-                  .filter(_ -> next.key().equals(version.key()))
                   .map(
                       versionId ->
-                          new ReplacedVersion(
+                          new ObjectVersion(
                               version.key().substring(url.prefix().length()),
                               versionId,
-                              next.writeTime()));
+                              version.writeTime(),
+                              Optional.of(next.writeTime())
+                                  .filter(_ -> next.key().equals(version.key()))));
             });
   }
 
@@ -179,7 +172,7 @@ final class S3ObjectLocks implements ObjectLocks {
 
   private boolean updateLock(
       String key,
-      @Nullable String versionId,
+      String versionId,
       DefaultLock defaultLock,
       Instant minEndTime,
       Instant newEndTime) {
