@@ -1,5 +1,6 @@
 package io.tidemark.restore.proof;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -13,12 +14,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** A set of changelog offsets for each group. */
+/** A set of changelog offsets for each group. Threads may read it at once. */
 public final class StoredOffsets {
   private final Map<GroupId, RangeSet<Long>> offsetsByGroup = new HashMap<>();
 
   public void addInterval(StreamInterval interval) {
-    getOffsets(new GroupId(interval.getGroup()))
+    offsetsByGroup
+        .computeIfAbsent(new GroupId(interval.getGroup()), _ -> TreeRangeSet.create())
         .add(Range.closedOpen(interval.getFirstOffset(), interval.getLastOffset()));
   }
 
@@ -62,6 +64,6 @@ public final class StoredOffsets {
   }
 
   private RangeSet<Long> getOffsets(GroupId group) {
-    return offsetsByGroup.computeIfAbsent(group, _ -> TreeRangeSet.create());
+    return offsetsByGroup.getOrDefault(group, ImmutableRangeSet.of());
   }
 }
