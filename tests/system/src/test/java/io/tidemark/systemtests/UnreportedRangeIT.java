@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -77,7 +78,8 @@ class UnreportedRangeIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"split", "split-B", "split-B-merge", "B", "B-C", "B-A"})
+  @ValueSource(
+      strings = {"split", "split-B", "split-B-merge", "B", "B-C", "B-A", "split-B-merge-transfer"})
   void holdsCheckpointAndNamesRange(String steps) {
     Cli cli = Cli.forCluster(faultCluster.cluster());
     String storage = "--storage=" + faultCluster.cluster().getStorageUrl();
@@ -90,14 +92,13 @@ class UnreportedRangeIT {
     cli.run("task", "wait", steps, "--until=now").assertSuccess();
 
     RegionLocation source = client.getAdmin().findRegion(key);
-    // The node passes its storage probe, and so keeps its leadership.
+    // The node passes its storage probe. An election can still give the group another leader.
     var blockedUploads =
         StorageRule.of(
             request ->
                 request.getObjectName().contains("/log/")
-                    && (combinesUploads
-                        ? request.isPut() && holdsChangesOf(request, key)
-                        : request.source().equals(source.leader())),
+                    && ((request.isPut() && holdsChangesOf(request, key))
+                        || (!combinesUploads && request.source().equals(source.leader()))),
             StorageFault.Reject.SLOW_DOWN);
     faultCluster.storage().addRule(blockedUploads);
     long commitTs;
@@ -117,7 +118,8 @@ class UnreportedRangeIT {
                       .anySatisfy(
                           blocker -> {
                             assertThat(parseRange(blocker).contains(key)).isTrue();
-                            assertThat(blocker.get("node").asString()).isEqualTo(source.leader());
+                            assertThat(blocker.get("node").asString())
+                                .isEqualTo(findLeader(source.group()));
                           }));
       assertThat(readStatus(cli, steps).get("checkpoint_ts").asLong()).isLessThan(commitTs);
     } finally {
@@ -157,10 +159,20 @@ class UnreportedRangeIT {
             case "A" -> admin.moveRegion(key, source.group());
             case "B" -> admin.moveRegion(key, otherGroups.get(0));
             case "C" -> admin.moveRegion(key, otherGroups.get(1));
+            case "transfer" -> !admin.transferLeader(source.group(), Optional.empty()).isEmpty();
             default -> throw new IllegalArgumentException("unknown step " + step);
           };
       assertThat(changed).as(step).isTrue();
     }
+  }
+
+  private static String findLeader(GroupId group) {
+    return client.getAdmin().listGroups().stream()
+        .filter(route -> route.getGroup() == group.value())
+        .findAny()
+        .orElseThrow()
+        .getLeader()
+        .getName();
   }
 
   private static void waitForOtherNodesToFlush() {
