@@ -106,10 +106,11 @@ final class LoggedDifference implements AutoCloseable {
         point.timestamp(),
         ranges,
         row -> {
-          while (written.hasNext() && written.peek().key().compareTo(row.key()) < 0) {
+          while (written.hasNext()
+              && requireNonNull(written.peek()).key().compareTo(row.key()) < 0) {
             var _ = written.next();
           }
-          if (written.hasNext() && written.peek().key().equals(row.key())) {
+          if (written.hasNext() && requireNonNull(written.peek()).key().equals(row.key())) {
             block.addChange(row);
           }
           if (block.getSize() >= BLOCK_BYTES) {
