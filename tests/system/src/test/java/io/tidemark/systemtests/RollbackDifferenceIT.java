@@ -13,6 +13,7 @@ import io.tidemark.cli.command.ExitCode;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.launcher.LocalCluster;
+import io.tidemark.runtime.text.Json;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.io.IOException;
@@ -116,7 +117,11 @@ class RollbackDifferenceIT {
     assertThat(scanKeys("plan/", client.fetchTimestamp())).containsEntry("plan/changed", "bad");
     runCommand("kv", "put", "plan/paid", "payment");
 
-    assertThat(fixture.getCli().runWithInput(Files.readString(plan), "kv", "apply").readJsonLines())
+    CliResult result = fixture.getCli().runWithInput(Files.readString(plan), "kv", "apply");
+
+    result.assertFailure(ExitCode.FAILURE, "the condition of 1 failed");
+    assertThat(result.stdout().lines())
+        .map(Json.MAPPER::readTree)
         .map(line -> line.get("id").asString() + " " + line.get("outcome").asString())
         .containsExactlyInAnyOrder(
             "plan/added committed",
