@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Offers an open-loop load to `kv apply` clients on a local cluster with the delays of a large one.
 
-Optionally pauses a third of the nodes, as in the loss of a zone. Prints one JSON object. Fails if the backup differs
+Optionally pauses a third of the nodes, as in the loss of a zone. Needs JAVA_HOME. Prints one JSON object. Fails if the backup differs
 from the cluster, or if a key does not have the value of its last commit. See docs/performance.md.
 """
 
@@ -9,12 +9,12 @@ import argparse
 import collections
 import json
 import os
-import queue
 import random
 import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 from typing import Any
 
 from delay_proxy import start_proxy
@@ -29,8 +29,8 @@ Outcome = dict[str, Any]
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_options(parser)
-    parser.add_argument("--clients", type=int, default=6)
-    parser.add_argument("--concurrency", type=int, default=50)
+    parser.add_argument("--clients", type=int, default=36)
+    parser.add_argument("--concurrency", type=int, default=6)
     parser.add_argument("--rate", type=float, default=100, help="transactions a second, of all clients together")
     parser.add_argument("--hot-keys", type=int, default=4)
     parser.add_argument("--hot-rate", type=float, default=14, help="transactions a second for each hot key")
@@ -44,7 +44,7 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def offer_lines(options: argparse.Namespace, inputs: list[queue.Queue], arrivals: list[float],
+def offer_lines(options: argparse.Namespace, driver: subprocess.Popen, arrivals: list[float],
                 stopped: threading.Event) -> None:
     """Raises the rate evenly during the first half of the warm-up."""
     start_time = arrival_time = time.time()
@@ -54,24 +54,20 @@ def offer_lines(options: argparse.Namespace, inputs: list[queue.Queue], arrivals
         if random.random() > 2 * (arrival_time - start_time) / options.warm_up_seconds:
             continue
         keys = [f"{random.randrange(REGION_COUNT):04d}/{random.getrandbits(64):x}" for _ in range(6)]
-        client_index, hot_key = random.randrange(len(inputs)), None
+        client_index, hot_key = random.randrange(options.clients), None
         if random.random() < options.hot_keys * options.hot_rate / options.rate:
             hot_index = random.randrange(options.hot_keys)
             hot_key = keys[0] = f"{hot_index:04d}/merchant-account-balance"
-            client_index = hot_index % len(inputs) if options.private_keys else client_index
+            client_index = hot_index % options.clients if options.private_keys else client_index
         line_id = {"hot_key": hot_key, "start_time": arrival_time}
         arrivals.append(arrival_time)
-        inputs[client_index].put({"id": line_id, "puts": [{"key": key, "value": repr(arrival_time)} for key in keys]})
+        line = {"id": line_id, "puts": [{"key": key, "value": repr(arrival_time)} for key in keys]}
+        print(client_index, json.dumps(line), file=driver.stdin, flush=True)
+    driver.stdin.close()
 
 
-def write_lines(client: subprocess.Popen, lines: queue.Queue, stopped: threading.Event) -> None:
-    while (line := lines.get()) and not stopped.is_set():
-        print(json.dumps(line), file=client.stdin, flush=True)
-    client.stdin.close()
-
-
-def read_outcomes(client: subprocess.Popen, outcomes: list[Outcome]) -> None:
-    for line in client.stdout:
+def read_outcomes(driver: subprocess.Popen, outcomes: list[Outcome]) -> None:
+    for line in driver.stdout:
         outcomes.append({**json.loads(line), "end_time": time.time()})
 
 
@@ -110,14 +106,14 @@ def summarize_commits(commits: list[Outcome], offered_count: int, seconds: float
     }
 
 
-def measure_load(options: argparse.Namespace, cluster: LocalCluster, clients: list[subprocess.Popen]) -> dict[str, Any]:
+def measure_load(options: argparse.Namespace, cluster: LocalCluster, driver: subprocess.Popen) -> dict[str, Any]:
     outcomes, arrivals, stopped = [], [], threading.Event()
-    inputs = [queue.Queue() for _ in clients]
-    readers = [threading.Thread(target=read_outcomes, args=(client, outcomes), daemon=True) for client in clients]
-    writers = [threading.Thread(target=write_lines, args=(*pair, stopped), daemon=True) for pair in zip(clients, inputs)]
-    for thread in [*readers, *writers,
-                   threading.Thread(target=offer_lines, args=(options, inputs, arrivals, stopped), daemon=True)]:
-        thread.start()
+    for index in range(options.clients):
+        print(index, "{}", file=driver.stdin, flush=True)
+        driver.stdout.readline()
+    reader = threading.Thread(target=read_outcomes, args=(driver, outcomes), daemon=True)
+    reader.start()
+    threading.Thread(target=offer_lines, args=(options, driver, arrivals, stopped), daemon=True).start()
     time.sleep(options.warm_up_seconds)
     try:
         if options.lose_zone:
@@ -128,10 +124,7 @@ def measure_load(options: argparse.Namespace, cluster: LocalCluster, clients: li
     finally:
         signal_zone(cluster, signal.SIGCONT)
     stopped.set()
-    for lines in inputs:
-        lines.put(None)
-    for reader in readers:
-        reader.join()
+    reader.join()
     commits = [outcome for outcome in outcomes if outcome["outcome"] == "committed"]
     if all(outcome["outcome"] != "unknown" for outcome in outcomes):
         check_state(cluster, commits, cluster.compute_checksum()["key_count"])
@@ -146,18 +139,26 @@ def measure_load(options: argparse.Namespace, cluster: LocalCluster, clients: li
     return {**summary, "outcomes": collections.Counter(outcome["outcome"] for outcome in outcomes)}
 
 
+def start_driver(options: argparse.Namespace) -> subprocess.Popen:
+    root_directory = Path(options.executable).resolve().parent.parent
+    command = [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx2g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC",
+               "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow",
+               *start_proxy(options.client_round_trip_ms / 1000).split(),
+               "--class-path", f"{root_directory}/lib/*:{root_directory}/tools/cli/target/lib/*",
+               Path(__file__).with_name("ManyApplyClients.java"), str(options.clients),
+               "kv", "apply", f"--concurrency={options.concurrency}"]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+
 def run_benchmark(options: argparse.Namespace) -> dict[str, Any]:
     node_proxy_options = start_proxy(options.node_round_trip_ms / 1000).split()
     options.cluster_options += [f"--jvm-option=node:{option}" for option in node_proxy_options]
     with start_cluster(options, [f"{index:04d}" for index in range(1, REGION_COUNT)]) as cluster:
-        client_options = "-XX:TieredStopAtLevel=1 " + start_proxy(options.client_round_trip_ms / 1000)
-        for _ in range(options.clients):
-            cluster.start_client("kv", "apply", "--concurrency", options.concurrency,
-                                 launcher=["env", "TIDEMARK_JAVA_OPTIONS=" + client_options])
-        clients = list(cluster.clients)
+        driver = start_driver(options)
+        cluster.clients.append(driver)
         if options.churn_per_minute:
             cluster.start_client("workload", "churn", "--per-minute", options.churn_per_minute, "--duration", "1h")
-        return measure_load(options, cluster, clients)
+        return measure_load(options, cluster, driver)
 
 
 if __name__ == "__main__":

@@ -87,6 +87,14 @@ class LockModeTest extends GroupTestBase {
   }
 
   @Test
+  void exclusiveWriterDoesNotWaitForYoungerSharedLocks() {
+    group.applyCommands(createBlindPrewrite(10, "a", "a=1"));
+
+    group.assertError(createLaterCommitPrewrite(5, "a", "a=2"), KvError.Code.WRITE_CONFLICT);
+    group.assertError(createBlindPrewrite(6, "c", "a=2"), KvError.Code.WRITE_CONFLICT);
+  }
+
+  @Test
   void blindTransactionOverwritesAConcurrentCommitButNotItsOwn() {
     group.commitWrite("b=0", 30);
     TransactionStatus status = group.applyForStatus(createBlindPrewrite(10, "a", "a=1", "b=1"));

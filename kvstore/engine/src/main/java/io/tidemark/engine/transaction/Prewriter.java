@@ -93,6 +93,7 @@ public final class Prewriter {
       if (lock == null) {
         List<Lock> conflicts = locks.findConflictingLocks(key, mode == LockMode.SHARED);
         if (!conflicts.isEmpty()) {
+          checkCanWait(key, startTs, mode, conflicts);
           conflicts.forEach(other -> blockingLocks.putIfAbsent(other.startTs(), other.toInfo()));
           continue;
         }
@@ -111,6 +112,18 @@ public final class Prewriter {
     newLocks.forEach(this::addLock);
     TransactionStatus status = TransactionStatuses.createPending(largestMinCommitTs);
     return lockOnlyCount == 0 ? status : status.toBuilder().setSupportsLockOnlyKeys(true).build();
+  }
+
+  /**
+   * A client waits for younger locks, but new shared ones could keep arriving forever. After a
+   * conflict, it waits in the key's queue instead, which holds them back.
+   */
+  private static void checkCanWait(Key key, long startTs, LockMode mode, List<Lock> conflicts) {
+    if (mode != LockMode.SHARED
+        && conflicts.stream().anyMatch(lock -> lock.isShared() && lock.startTs() > startTs)) {
+      throw new OperationFailedException(
+          KvError.Code.WRITE_CONFLICT, key, "has a shared lock from after start_ts=" + startTs);
+    }
   }
 
   /** The lock-only keys follow the mutations. */
