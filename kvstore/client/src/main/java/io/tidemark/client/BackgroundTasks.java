@@ -34,7 +34,7 @@ final class BackgroundTasks implements AutoCloseable {
         Suppliers.memoize(
             () ->
                 PeriodicTask.start(
-                    "lock-heartbeats",
+                    Thread.ofPlatform().daemon().name("lock-heartbeats"),
                     lockTtl.dividedBy(HEARTBEAT_CHECKS_PER_TTL),
                     () -> heartbeats.forEach(Runnable::run)));
   }

@@ -12,7 +12,7 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.NodeAddress;
-import io.tidemark.api.proto.ReleaseKeyRequest;
+import io.tidemark.client.NodeConnections.Kind;
 import io.tidemark.client.routing.RouteCache;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -27,8 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +44,7 @@ final class KvDispatcher implements AutoCloseable {
   private record Call(
       GroupId group,
       NodeAddress node,
+      Kind kind,
       NodeConnection connection,
       LateReads.@Nullable ReadId readId,
       CompletableFuture<KvResult> result) {}
@@ -51,22 +52,15 @@ final class KvDispatcher implements AutoCloseable {
   /** After this time an unchanged route is tried again, because its region may have returned. */
   private static final Duration ROUTE_CHANGE_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final GroupId PROBE_GROUP = new GroupId(Integer.MAX_VALUE);
+  /** Enough to pass a silent replica and a follower. After that, the next heartbeat continues. */
+  private static final int MAX_HEARTBEAT_ATTEMPTS = 3;
 
   private final RouteCache routes;
-  private final ChannelPool channels;
   private final ClientConfig config;
-  private final BatchInterval batchInterval;
   private final TransactionLimit transactionLimit;
-  private final Map<NodeAddress, NodeConnection> connectionsByNode = new ConcurrentHashMap<>();
-
-  /** A heartbeat has its own stream, because it must not wait behind megabytes of prewrites. */
-  private final Map<NodeAddress, NodeConnection> heartbeatConnectionsByNode =
-      new ConcurrentHashMap<>();
-
+  private final NodeConnections connections;
   private final LateReads lateReads = new LateReads();
-  private final SilentNodes silentNodes = new SilentNodes(this::sendProbe);
-  private volatile boolean closed;
+  private final SilentNodes silentNodes;
 
   KvDispatcher(
       RouteCache routes,
@@ -75,9 +69,9 @@ final class KvDispatcher implements AutoCloseable {
       TransactionLimit transactionLimit) {
     this.transactionLimit = transactionLimit;
     this.routes = routes;
-    this.channels = channels;
     this.config = config;
-    this.batchInterval = new BatchInterval(config.batchInterval());
+    this.connections = new NodeConnections(channels, config.batchInterval());
+    this.silentNodes = new SilentNodes(connections::sendProbe);
   }
 
   /** Executes an operation that no lock can block, on the group that holds {@code key}. */
@@ -189,18 +183,59 @@ final class KvDispatcher implements AutoCloseable {
     return results;
   }
 
+  /**
+   * Sends a heartbeat to the cached leader of {@code key}, and repeats it elsewhere. Never blocks.
+   */
+  void sendHeartbeat(Key key, Supplier<KvOperation.Builder> factory) {
+    sendHeartbeat(key, factory, /* attemptNumber= */ 1);
+  }
+
+  private void sendHeartbeat(Key key, Supplier<KvOperation.Builder> factory, int attemptNumber) {
+    GroupId group = routes.findCachedGroup(key).filter(routes::containsGroup).orElse(null);
+    if (group == null) {
+      return; // The prewrite is still waiting for the route.
+    }
+    NodeAddress node = routes.findLeader(group, Deadlines.createDeadline(Duration.ZERO));
+    NodeConnection connection = connections.getConnection(node, Kind.HEARTBEAT);
+    var result = connection.submitOperation(factory.get().setGroup(group.value()));
+    var call = new Call(group, node, Kind.HEARTBEAT, connection, /* readId= */ null, result);
+    var _ =
+        result
+            .orTimeout(config.attemptTimeout().toNanos(), TimeUnit.NANOSECONDS)
+            .exceptionally(
+                failure ->
+                    createErrorResult(
+                        call,
+                        hasNodeAnswered(call) ? KvError.Code.OVERLOADED : KvError.Code.UNAVAILABLE,
+                        failure.getMessage()))
+            .thenAccept(
+                answer -> {
+                  if (!answer.hasError()) {
+                    return;
+                  }
+                  if (isLeaderFailure(answer)) {
+                    handleError(call, answer.getError());
+                    if (attemptNumber < MAX_HEARTBEAT_ATTEMPTS) {
+                      sendHeartbeat(key, factory, attemptNumber + 1);
+                      return;
+                    }
+                  }
+                  if (answer.getError().getCode() != KvError.Code.OVERLOADED) {
+                    routes.requestRoutes(List.of(key));
+                  }
+                });
+  }
+
   /** Returns the connection to the leader of each group that holds one of {@code keys}. */
   List<NodeConnection> listConnections(List<Key> keys, Deadline deadline) {
     return routes.groupKeys(keys, deadline).keySet().stream()
-        .map(group -> getConnection(connectionsByNode, routes.findLeader(group, deadline)))
+        .map(group -> connections.getConnection(routes.findLeader(group, deadline), Kind.DEFAULT))
         .toList();
   }
 
   @Override
   public void close() {
-    closed = true;
-    connectionsByNode.values().forEach(NodeConnection::close);
-    heartbeatConnectionsByNode.values().forEach(NodeConnection::close);
+    connections.close();
   }
 
   /**
@@ -222,31 +257,16 @@ final class KvDispatcher implements AutoCloseable {
   private Call startCall(KvOperation.Builder operation, Deadline deadline) {
     var group = new GroupId(operation.getGroup());
     NodeAddress node = routes.findLeader(group, deadline);
-    NodeConnection connection =
-        getConnection(
-            operation.hasHeartbeat() ? heartbeatConnectionsByNode : connectionsByNode, node);
+    Kind kind = connections.chooseKind(node, operation);
+    NodeConnection connection = connections.getConnection(node, kind);
     LateReads.ReadId readId = LateReads.createReadId(node, operation);
     return new Call(
         group,
         node,
+        kind,
         connection,
         readId,
         lateReads.takeResult(readId).orElseGet(() -> connection.submitOperation(operation)));
-  }
-
-  private NodeConnection getConnection(
-      Map<NodeAddress, NodeConnection> connections, NodeAddress node) {
-    NodeConnection connection =
-        connections.computeIfAbsent(
-            node,
-            _ ->
-                new NodeConnection(
-                    channels.getChannel(node), channels.getEventLoop(node), batchInterval));
-    if (closed) {
-      connection.close();
-      throw new ClientClosedException();
-    }
-    return connection;
   }
 
   private List<KvResult> awaitResults(List<Call> calls, Deadline deadline) {
@@ -298,7 +318,7 @@ final class KvDispatcher implements AutoCloseable {
         if (result.isPresent()) {
           return result.get();
         }
-        if (!hasNodeAnswered(call)) {
+        if (!hasNodeAnswered(call) && !isInTransit(call, deadline)) {
           // A silent node frees no slot, and its waiters must look for another leader too.
           call.connection().getAdmissionQueue().admitAllTransactions();
           silentNodes.recordSilence(call.node());
@@ -313,23 +333,18 @@ final class KvDispatcher implements AutoCloseable {
     }
   }
 
-  /** A node refuses an operation of a group that it does not have, without any work. */
-  private Future<KvResult> sendProbe(NodeAddress node) {
-    return getConnection(connectionsByNode, node).submitOperation(createProbe(PROBE_GROUP));
-  }
-
-  /** Returns an operation that changes nothing, and that only the group's leader accepts. */
-  private static KvOperation.Builder createProbe(GroupId group) {
-    return KvOperation.newBuilder()
-        .setGroup(group.value())
-        .setReservationId(Long.MAX_VALUE)
-        .setReleaseKey(ReleaseKeyRequest.getDefaultInstance());
-  }
-
-  /** The answers to other operations also count for a heartbeat, but not the reverse. */
   private boolean hasNodeAnswered(Call call) {
-    return call.connection().hasAnsweredWithin(config.attemptTimeout())
-        || getConnection(connectionsByNode, call.node()).hasAnsweredWithin(config.attemptTimeout());
+    return connections.hasAnsweredWithin(call.node(), call.kind(), config.attemptTimeout());
+  }
+
+  /** Tells a large prewrite that is still in transit from one whose node has failed. */
+  private boolean isInTransit(Call call, Deadline deadline) {
+    return call.kind() == Kind.BULK
+        && !silentNodes.isSilent(call.node())
+        && Deadlines.awaitResult(
+                connections.sendProbe(call.node()),
+                deadline.minimum(Deadlines.createDeadline(config.attemptTimeout())))
+            .isPresent();
   }
 
   private static KvResult createErrorResult(Call call, KvError.Code code, @Nullable String reason) {

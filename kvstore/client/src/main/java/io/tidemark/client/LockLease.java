@@ -1,17 +1,20 @@
 package io.tidemark.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.base.Stopwatch;
-import io.grpc.Deadline;
 import io.tidemark.api.Key;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.TransactionHeartbeatRequest;
-import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 
 /**
  * Keeps the locks of one transaction from expiring. Expiry times are the client's newest timestamp
  * plus monotonic elapsed time, so they do not depend on the client's wall clock.
+ *
+ * <p>No step of a heartbeat blocks or runs on a virtual thread, which the application's own virtual
+ * threads could keep from running.
  */
 final class LockLease {
   private static final int RENEWALS_PER_TTL = 4;
@@ -55,20 +58,21 @@ final class LockLease {
   private void renewIfDue() {
     if (age.elapsed().compareTo(nextRenewalAge) >= 0) {
       scheduleRenewal();
-      context.background().startTask(this::sendHeartbeat);
+      sendHeartbeat();
     }
   }
 
   private void sendHeartbeat() {
-    Duration lockTtl = context.config().lockTtl();
-    Deadline deadline = Deadlines.createDeadline(lockTtl);
+    long timeoutNanos = context.config().lockTtl().toNanos() / TIMESTAMP_TIMEOUTS_PER_TTL;
     // A new timestamp reveals a step of the cluster's clock. The heartbeat is also sent without
     // one.
     var _ =
-        Deadlines.awaitResult(
-            context.timestamps().fetchTimestampAsync().exceptionally(_ -> 0L),
-            Deadlines.createDeadline(lockTtl.dividedBy(TIMESTAMP_TIMEOUTS_PER_TTL)));
-    var _ = context.dispatcher().executeAtKey(primaryKey, this::buildHeartbeat, deadline);
+        context
+            .timestamps()
+            .fetchTimestampAsync()
+            .exceptionally(_ -> 0L)
+            .completeOnTimeout(0L, timeoutNanos, NANOSECONDS)
+            .thenRun(() -> context.dispatcher().sendHeartbeat(primaryKey, this::buildHeartbeat));
   }
 
   private KvOperation.Builder buildHeartbeat() {

@@ -54,7 +54,7 @@ public final class TimestampClient implements AutoCloseable {
   public TimestampClient(PlacementClient placement, ClientConfig config) {
     this.placement = placement;
     this.config = config;
-    this.sender = PeriodicTask.startOnDemand("timestamps", this::sendBatch);
+    this.sender = PeriodicTask.startOnDemandOnPlatformThread("timestamps", this::sendBatch);
   }
 
   /** Returns a new timestamp, or throws {@link UnavailableException} at the operation timeout. */

@@ -44,6 +44,9 @@ final class TwoPhaseCommit {
   /** A larger transaction commits its primary alone, which keeps the deciding request small. */
   private static final int MAX_KEYS_IN_COMMIT = 128;
 
+  /** This takes 0.4 s at 5 Mbit/s. A smaller transaction saves the additional round. */
+  private static final int MIN_BYTES_TO_LOCK_PRIMARY_FIRST = 256 << 10;
+
   private final ClientContext context;
   private final long startTs;
   private final WriteSet writes;
@@ -107,10 +110,14 @@ final class TwoPhaseCommit {
   void prewriteKeys() {
     lease.startRenewal();
     try {
-      // Heartbeats renew only the primary lock, so it must not wait for the others.
-      lockKeys(
-          ImmutableList.<Key>builder().add(primaryKey).addAll(getSecondaryKeys()).build(),
-          priority);
+      // Heartbeats renew only the primary lock, so it must not wait for the others, nor share a
+      // slow link with them.
+      var keys = ImmutableList.<Key>builder().add(primaryKey).addAll(getSecondaryKeys()).build();
+      if (writes.getByteCount() >= MIN_BYTES_TO_LOCK_PRIMARY_FIRST) {
+        lockKeys(keys.subList(0, 1), priority);
+        keys = keys.subList(1, keys.size());
+      }
+      lockKeys(keys, priority);
     } catch (RuntimeException e) {
       rollBackKeys();
       throw e;

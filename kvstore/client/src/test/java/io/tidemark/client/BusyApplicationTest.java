@@ -1,7 +1,6 @@
 package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
@@ -58,14 +57,9 @@ class BusyApplicationTest {
     assertThat(awaitHeartbeats("platform", Duration.ofSeconds(60))).isTrue();
   }
 
-  /** Expected to fail: heartbeats run on virtual threads, which the JDK does not preempt. */
   @Test
-  void knownIssueRenewsLocksWhileAVirtualThreadComputes() throws Exception {
-    boolean hasRenewed = awaitHeartbeats("virtual", Duration.ofSeconds(3));
-
-    assertThatThrownBy(() -> assertThat(hasRenewed).as("the renewal of the lock").isTrue())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the renewal of the lock");
+  void renewsLocksWhileAVirtualThreadComputes() throws Exception {
+    assertThat(awaitHeartbeats("virtual", Duration.ofSeconds(60))).isTrue();
   }
 
   /** Returns whether heartbeats that were not already in flight arrive within {@code timeout}. */

@@ -140,9 +140,8 @@ class TransactionTest {
     }
   }
 
-  /** Expected to fail: the client cannot tell a slow link from a leader that has failed. */
   @Test
-  void knownIssueSendsALargePrewriteOnceOverASlowLink() {
+  void sendsALargePrewriteOnceOverASlowLink() {
     var secondCopy = new CountDownLatch(1);
     cluster.handler =
         (node, operation) -> {
@@ -165,10 +164,18 @@ class TransactionTest {
           .isInstanceOf(CommitResult.Committed.class);
     }
 
-    int copyCount = cluster.listOperations(KvOperation::hasPrewrite).size();
-    assertThatThrownBy(() -> assertThat(copyCount).as("the copies of the prewrite").isOne())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the copies of the prewrite");
+    assertThat(cluster.listOperations(KvOperation::hasPrewrite)).hasSize(1);
+  }
+
+  @Test
+  void largePrewriteLeavesASilentNode() {
+    cluster.handler = (node, operation) -> node.equals("first") ? null : createSuccess(operation);
+    ByteString value = ByteString.copyFrom(new byte[1_000_000]);
+
+    try (var client = cluster.connectClient(Map.of("client.attempt_timeout", "200ms"))) {
+      assertThat(client.runTransaction(transaction -> transaction.put(PRIMARY, value)))
+          .isInstanceOf(CommitResult.Committed.class);
+    }
   }
 
   @Test

@@ -61,6 +61,13 @@ public final class PeriodicTask implements AutoCloseable {
     return start(name, ON_DEMAND, action);
   }
 
+  /**
+   * As {@link #startOnDemand}, on a daemon thread that runs however busy the virtual threads are.
+   */
+  public static PeriodicTask startOnDemandOnPlatformThread(String name, Action action) {
+    return start(Thread.ofPlatform().daemon().name(name), ON_DEMAND, action);
+  }
+
   /** Makes a run begin after this call, without waiting for the interval. Never blocks. */
   public void requestRun() {
     runRequests.release();

@@ -109,11 +109,24 @@ public final class ChannelPool implements AutoCloseable {
   }
 
   /**
+   * As {@link #getChannel}, with a connection of its own, where no call waits behind other data.
+   */
+  public Channel getHeartbeatChannel(NodeAddress node) {
+    String address = node.getAddress();
+    return addIdentity(getLink(links, address + "/heartbeats", address), node.getName());
+  }
+
+  /** Returns whether the calls of {@link #getChannel} to {@code node} pass through a relay. */
+  public boolean isRelayed(NodeAddress node) {
+    return getLink(node.getAddress()).findRelayAddress().isPresent();
+  }
+
+  /**
    * Returns a direct channel for calls that are expensive to repeat. Only a failed keepalive closes
    * its connection, so it outlasts a stall of a few seconds on a saturated machine.
    */
   public Channel getSessionChannel(NodeAddress node) {
-    return addIdentity(getLink(sessionLinks, node.getAddress()), node.getName());
+    return addIdentity(getLink(sessionLinks, node.getAddress(), node.getAddress()), node.getName());
   }
 
   /**
@@ -128,7 +141,8 @@ public final class ChannelPool implements AutoCloseable {
   public Map<String, String> listRelayedAddresses() {
     Map<String, String> relays = new TreeMap<>();
     links.forEach(
-        (address, link) -> link.findRelayAddress().ifPresent(relay -> relays.put(address, relay)));
+        (_, link) ->
+            link.findRelayAddress().ifPresent(relay -> relays.put(link.getAddress(), relay)));
     return relays;
   }
 
@@ -163,12 +177,11 @@ public final class ChannelPool implements AutoCloseable {
   }
 
   private Link getLink(String address) {
-    return getLink(links, address);
+    return getLink(links, address, address);
   }
 
-  private Link getLink(Map<String, Link> linksByAddress, String address) {
-    Link link =
-        linksByAddress.computeIfAbsent(address, _ -> new Link(address, createChannel(address)));
+  private Link getLink(Map<String, Link> linksById, String id, String address) {
+    Link link = linksById.computeIfAbsent(id, _ -> new Link(address, createChannel(address)));
     closeIfPoolClosed(link);
     return link;
   }

@@ -74,7 +74,7 @@ final class RouteLoader implements AutoCloseable {
     this.placement = placement;
     this.routes = routes;
     this.leaders = leaders;
-    this.task = PeriodicTask.startOnDemand("route-loader", this::runRound);
+    this.task = PeriodicTask.startOnDemandOnPlatformThread("route-loader", this::runRound);
   }
 
   /** Returns a future of the caller's own: whether placement answered the round. */
