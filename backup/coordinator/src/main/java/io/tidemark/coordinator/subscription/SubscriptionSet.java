@@ -10,6 +10,7 @@ import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.EventLoops;
 import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
 import java.util.HashMap;
@@ -112,7 +113,18 @@ public final class SubscriptionSet implements AutoCloseable {
     merger.close();
   }
 
-  private synchronized void repairSubscriptions() {
+  private void repairSubscriptions() throws InterruptedException {
+    if (hasIdleSubscription()) {
+      EventLoops.awaitPendingResponses();
+    }
+    replaceFailedSubscriptions();
+  }
+
+  private synchronized boolean hasIdleSubscription() {
+    return subscriptions.values().stream().anyMatch(NodeSubscription::isIdle);
+  }
+
+  private synchronized void replaceFailedSubscriptions() {
     subscriptions.values().stream()
         .filter(NodeSubscription::isIdle)
         .limit(MAX_TIMEOUTS_PER_REPAIR)

@@ -4,6 +4,8 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.netty.shaded.io.netty.util.concurrent.Future;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -22,6 +24,21 @@ public final class EventLoops {
     var exitBarrier = new Semaphore(0);
     for (EventLoopGroup group : GROUPS) {
       group.forEach(eventLoop -> eventLoop.execute(exitBarrier::acquireUninterruptibly));
+    }
+  }
+
+  /**
+   * Waits until the outgoing connections have handled the data that had arrived before this call.
+   * Until then, the silence of a connection may be the fault of this process.
+   */
+  public static void awaitPendingResponses() throws InterruptedException {
+    // A task runs after the connections that were ready when the loop's iteration began.
+    for (int iteration = 0; iteration < 2; iteration++) {
+      List<Future<?>> tasks = new ArrayList<>();
+      Transport.CHANNEL_EVENT_LOOPS.forEach(loop -> tasks.add(loop.submit(() -> {})));
+      for (Future<?> task : tasks) {
+        var _ = task.await();
+      }
     }
   }
 

@@ -64,6 +64,7 @@ record PathSelector(
     Duration delay = link.hasFailedProbe() ? Duration.ZERO : COMPARISON_DELAY;
     var current = new PathProbe(link.getPathChannel(), delay.plus(CURRENT_PATH_TIMEOUT));
     Thread.sleep(delay);
+    EventLoops.awaitPendingResponses();
     if (!current.hasSucceeded() && link.hasWaitedFor(RESPONSE_TIMEOUT)) {
       comparePaths(link, current);
     }
@@ -99,6 +100,7 @@ record PathSelector(
       }
       // A direct connection is preferred, and a failed probe may have ended at once.
       boolean isDirect = directProbe.awaitSuccess();
+      EventLoops.awaitPendingResponses();
       for (Map.Entry<Link, PathProbe> relay : relayProbes.entrySet()) {
         if (!isDirect && relay.getValue().awaitSuccess() && link.hasWaitedFor(RESPONSE_TIMEOUT)) {
           String relayAddress = relay.getKey().getAddress();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.StringValue;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -26,6 +27,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
@@ -113,6 +115,18 @@ class PathSelectorTest {
     dropRule = (connectionIndex, _) -> connectionIndex == 1;
     // The keepalive would close the connection after 20 s.
     await().atMost(Duration.ofSeconds(15)).until(() -> isEchoed(getTargetChannel(), "healed"));
+  }
+
+  /** A new connection on another event loop would answer first, and its use would fail the call. */
+  @Test
+  void keepsAConnectionWhoseOwnEventLoopIsBusy() {
+    var request = StringValue.of("busy");
+    for (Executor eventLoop : Transport.CHANNEL_EVENT_LOOPS) {
+      eventLoop.execute(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3500)));
+      var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT);
+      assertThat(ClientCalls.blockingUnaryCall(getTargetChannel(), ECHO, options, request))
+          .isEqualTo(request);
+    }
   }
 
   @Test
