@@ -57,6 +57,25 @@ class StoreMetadataTest {
   }
 
   @Test
+  void readerOfTheGroupTableKeepsTheGroupsThatAChangeOmits() {
+    var writer = StoreMetadata.of(first).getGroupTable();
+    var reader = StoreMetadata.of(second).getGroupTable();
+    writer.updateValue(
+        _ -> GroupTable.EMPTY.withNewGroup(List.of("a"), "a").withNewGroup(List.of("a", "b"), "a"));
+    GroupTable known = reader.readValue();
+
+    GroupTable expected =
+        writer.updateValue(
+            _ ->
+                known
+                    .withAssignment(known.groups().getLast().withPreferredLeader("b"))
+                    .withNewGroup(List.of("c"), "c"));
+
+    assertThat(reader.readValue()).isEqualTo(expected);
+    assertThat(reader.readValue().groups().getFirst()).isSameAs(known.groups().getFirst());
+  }
+
+  @Test
   void storesGroupTableOfThreeThousandNodes() {
     GroupTable table = GroupTable.EMPTY;
     for (int index = 0; index < 3000; index++) {

@@ -22,6 +22,9 @@ public final class Membership {
   private static final String MEMBERS_PATH = "/members";
   private static final String RUNS_PATH = "/runs";
 
+  /** A record has a few hundred bytes, and every process reads all of them at its start. */
+  private static final int READ_BATCH_SIZE = 128;
+
   /** Keeps a member live until it is closed. */
   public interface Registration extends AutoCloseable {
     @Override
@@ -34,7 +37,7 @@ public final class Membership {
 
   public Membership(ZooKeeperSession session) {
     this.session = session;
-    members = new DocumentDirectory<>(session, MEMBERS_PATH, Member.class);
+    members = new DocumentDirectory<>(session, MEMBERS_PATH, Member.class, READ_BATCH_SIZE);
     liveNames = new EphemeralNames(session, "/live");
   }
 
@@ -63,7 +66,8 @@ public final class Membership {
   }
 
   List<MemberRun> readRuns() {
-    return new DocumentDirectory<>(session, RUNS_PATH, MemberRun.class).readValues();
+    return new DocumentDirectory<>(session, RUNS_PATH, MemberRun.class, READ_BATCH_SIZE)
+        .readValues();
   }
 
   /** Returns the fence that keeps the processes of earlier releases from registering. */

@@ -9,8 +9,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.recipes.cache.CuratorCache;
-import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +18,11 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe. Methods that reach ZooKeeper throw {@link UnavailableException} if it fails.
  */
 public final class Document<T> {
-  private record Revision<T>(T value, Stat stat) {}
-
   private final ZooKeeperSession session;
   private final String path;
   private final Class<T> type;
   private final T initialValue;
+  private final @Nullable PatchLog<T> patchLog;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean watching = new AtomicBoolean();
   private volatile @Nullable Revision<T> newestRevision;
@@ -34,6 +31,19 @@ public final class Document<T> {
    * Creates a handle without I/O. The document equals {@code initialValue} until its first update.
    */
   public Document(ZooKeeperSession session, String path, Class<T> type, T initialValue) {
+    this(session, path, type, initialValue, /* differ= */ null);
+  }
+
+  /**
+   * With a {@code differ}, a handle downloads the document once, and afterward only its changes.
+   */
+  public Document(
+      ZooKeeperSession session,
+      String path,
+      Class<T> type,
+      T initialValue,
+      @Nullable DocumentDiffer<T> differ) {
+    this.patchLog = differ == null ? null : new PatchLog<>(path, type, differ);
     this.session = session;
     this.path = path;
     this.type = type;
@@ -110,8 +120,21 @@ public final class Document<T> {
     }
     byte[] bytes = DocumentCodec.encodeDocument(path, newValue);
     var stat = new Stat();
-    if (current.isPresent()) {
-      stat = curator.setData().withVersion(current.get().stat().getVersion()).forPath(path, bytes);
+    if (current.isPresent() && patchLog != null) {
+      stat =
+          curator
+              .transaction()
+              .forOperations(
+                  curator
+                      .transactionOp()
+                      .setData()
+                      .withVersion(current.get().version())
+                      .forPath(path, bytes),
+                  patchLog.createWrite(curator, current.get(), newValue))
+              .getFirst()
+              .getResultStat();
+    } else if (current.isPresent()) {
+      stat = curator.setData().withVersion(current.get().version()).forPath(path, bytes);
     } else {
       curator.create().storingStatIn(stat).creatingParentsIfNeeded().forPath(path, bytes);
     }
@@ -123,10 +146,8 @@ public final class Document<T> {
     Revision<T> cached = newestRevision;
     session.awaitSync();
     try {
-      var stat = new Stat();
-      Revision<T> revision =
-          decodeRevision(curator.getData().storingStatIn(stat).forPath(path), stat);
-      if (cached != null && stat.getMzxid() < cached.stat().getMzxid()) {
+      Revision<T> revision = fetchRevision(curator, cached);
+      if (cached != null && revision.getZxid() < cached.getZxid()) {
         discardLostRevision(curator, cached, revision);
       }
       cacheRevision(revision);
@@ -136,9 +157,21 @@ public final class Document<T> {
     }
   }
 
+  private Revision<T> fetchRevision(CuratorFramework curator, @Nullable Revision<T> cached)
+      throws Exception {
+    Optional<Revision<T>> patched =
+        patchLog == null || cached == null ? Optional.empty() : patchLog.catchUp(curator, cached);
+    if (patched.isPresent()) {
+      return patched.get();
+    }
+    var stat = new Stat();
+    byte[] bytes = curator.getData().storingStatIn(stat).forPath(path);
+    return new Revision<>(DocumentCodec.decodeDocument(path, bytes, type), stat);
+  }
+
   /** Throws {@link KeeperException.BadVersionException} unless a quorum has {@code revision}. */
   private void confirmRevision(CuratorFramework curator, Revision<T> revision) throws Exception {
-    int version = revision.stat().getVersion();
+    int version = revision.version();
     curator
         .transaction()
         .forOperations(curator.transactionOp().check().withVersion(version).forPath(path));
@@ -160,14 +193,10 @@ public final class Document<T> {
     listeners.forEach(Runnable::run);
   }
 
-  private Revision<T> decodeRevision(byte[] bytes, Stat stat) {
-    return new Revision<>(DocumentCodec.decodeDocument(path, bytes, type), stat);
-  }
-
   private void cacheRevision(Revision<T> revision) {
     synchronized (this) {
       Revision<T> cached = newestRevision;
-      if (cached != null && cached.stat().getMzxid() >= revision.stat().getMzxid()) {
+      if (cached != null && cached.getZxid() >= revision.getZxid()) {
         return;
       }
       newestRevision = revision;
@@ -178,16 +207,17 @@ public final class Document<T> {
   /** Starts a watch that lasts until the session is closed. */
   private void startWatch() {
     if (watching.compareAndSet(false, true)) {
-      var cache =
-          CuratorCache.build(session.getCurator(), path, CuratorCache.Options.SINGLE_NODE_CACHE);
-      cache
-          .listenable()
-          .addListener(
-              CuratorCacheListener.builder()
-                  .forCreatesAndChanges(
-                      (_, znode) -> cacheRevision(decodeRevision(znode.getData(), znode.getStat())))
-                  .build());
-      cache.start();
+      ZnodeWatch.startWatch(
+          session, path, _ -> session.runOperation("read " + path, this::refreshCache));
+    }
+  }
+
+  private boolean refreshCache(CuratorFramework curator) throws Exception {
+    try {
+      cacheRevision(fetchRevision(curator, newestRevision));
+      return true;
+    } catch (KeeperException.NoNodeException _) {
+      return false;
     }
   }
 }

@@ -1,20 +1,26 @@
 package io.tidemark.metadata.zookeeper;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.tidemark.api.Names;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
-import org.apache.curator.framework.recipes.cache.ChildData;
-import org.apache.curator.framework.recipes.cache.CuratorCache;
-import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.KeeperException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Named records of one type, each in its own znode and with a single writer. Thread-safe. Methods
@@ -22,15 +28,23 @@ import org.apache.zookeeper.KeeperException;
  */
 public final class DocumentDirectory<T> {
   private static final int MAX_CONCURRENT_READS = 32;
+  private static final Logger logger = LoggerFactory.getLogger(DocumentDirectory.class);
 
   private final ZooKeeperSession session;
   private final String path;
   private final Class<T> type;
+  private final int batchSize;
   private final SortedMap<String, T> cachedValues = new ConcurrentSkipListMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean watching = new AtomicBoolean();
 
   public DocumentDirectory(ZooKeeperSession session, String path, Class<T> type) {
+    this(session, path, type, /* batchSize= */ 1);
+  }
+
+  /** One request reads up to {@code batchSize} records, which must stay below 1 MiB in total. */
+  public DocumentDirectory(ZooKeeperSession session, String path, Class<T> type, int batchSize) {
+    this.batchSize = batchSize;
     this.session = session;
     this.path = path;
     this.type = type;
@@ -67,12 +81,10 @@ public final class DocumentDirectory<T> {
         });
   }
 
-  /** Reads every record, in name order, with one request each. */
+  /** Reads every record, in name order. */
   public List<T> readValues() {
-    return session.listChildren(path).stream()
-        .sorted()
-        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, this::readValue))
-        .flatMap(Optional::stream)
+    return readZnodes(listPaths()).entrySet().stream()
+        .map(znode -> DocumentCodec.decodeDocument(znode.getKey(), znode.getValue(), type))
         .toList();
   }
 
@@ -100,25 +112,41 @@ public final class DocumentDirectory<T> {
   /** Starts a watch that lasts until the session is closed. */
   private void startWatch() {
     if (watching.compareAndSet(false, true)) {
-      var cache = CuratorCache.build(session.getCurator(), path);
-      cache
-          .listenable()
-          .addListener(
-              CuratorCacheListener.builder()
-                  .forCreatesAndChanges((_, znode) -> cacheValue(znode))
-                  .forDeletes(
-                      znode -> cachedValues.remove(ZKPaths.getNodeFromPath(znode.getPath())))
-                  .forAll((_, _, _) -> listeners.forEach(Runnable::run))
-                  .build());
-      cache.start();
+      ZnodeWatch.startWatch(session, path, this::refreshCache);
     }
   }
 
-  private void cacheValue(ChildData znode) {
-    if (!znode.getPath().equals(path)) {
+  private List<String> listPaths() {
+    return Lists.transform(session.listChildren(path), name -> ZKPaths.makePath(path, name));
+  }
+
+  private Map<String, byte[]> readZnodes(Collection<String> paths) {
+    Map<String, byte[]> dataByPath = new TreeMap<>();
+    Lists.partition(List.copyOf(paths), batchSize).stream()
+        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, session::readZnodes))
+        .forEach(dataByPath::putAll);
+    return dataByPath;
+  }
+
+  private void refreshCache(Set<String> changedPaths) {
+    Set<String> paths = Sets.newHashSet(changedPaths);
+    if (paths.remove(path)) {
+      paths.addAll(listPaths());
+      cachedValues.keySet().forEach(name -> paths.add(ZKPaths.makePath(path, name)));
+    }
+    Map<String, byte[]> dataByPath = readZnodes(paths);
+    dataByPath.forEach(this::cacheValue);
+    Sets.difference(paths, dataByPath.keySet())
+        .forEach(deleted -> cachedValues.remove(ZKPaths.getNodeFromPath(deleted)));
+    listeners.forEach(Runnable::run);
+  }
+
+  private void cacheValue(String childPath, byte[] data) {
+    try {
       cachedValues.put(
-          ZKPaths.getNodeFromPath(znode.getPath()),
-          DocumentCodec.decodeDocument(znode.getPath(), znode.getData(), type));
+          ZKPaths.getNodeFromPath(childPath), DocumentCodec.decodeDocument(childPath, data, type));
+    } catch (TidemarkException e) {
+      logger.warn("Ignoring a record: {}", e.getMessage());
     }
   }
 }

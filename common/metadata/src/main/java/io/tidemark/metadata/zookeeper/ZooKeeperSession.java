@@ -1,11 +1,14 @@
 package io.tidemark.metadata.zookeeper;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.config.TlsConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.curator.CuratorZookeeperClient;
 import org.apache.curator.RetryLoop;
@@ -15,6 +18,8 @@ import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryUntilElapsed;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,6 +127,33 @@ public final class ZooKeeperSession implements AutoCloseable {
                   client.getZooKeeper().sync("/");
                   return true;
                 }));
+  }
+
+  /**
+   * Returns the data of those {@code paths} that exist, in their order, with one request. The data
+   * must stay below ZooKeeper's packet limit of 1 MiB in total.
+   */
+  Map<String, byte[]> readZnodes(List<String> paths) {
+    CuratorZookeeperClient client = curator.getZookeeperClient();
+    List<Op> reads =
+        Lists.transform(paths, path -> Op.getData(ZKPaths.makePath(curator.getNamespace(), path)));
+    return runOperation(
+        "read " + paths.getFirst(),
+        _ -> {
+          List<OpResult> results =
+              RetryLoop.callWithRetry(client, () -> client.getZooKeeper().multi(reads));
+          Map<String, byte[]> dataByPath = new LinkedHashMap<>();
+          for (int index = 0; index < paths.size(); index++) {
+            if (results.get(index) instanceof OpResult.GetDataResult result) {
+              dataByPath.put(paths.get(index), result.getData());
+            } else if (results.get(index) instanceof OpResult.ErrorResult error
+                && error.getErr() != KeeperException.Code.NONODE.intValue()) {
+              throw KeeperException.create(
+                  KeeperException.Code.get(error.getErr()), paths.get(index));
+            }
+          }
+          return dataByPath;
+        });
   }
 
   /** Lists the names of the children of {@code path}, which need not exist. */

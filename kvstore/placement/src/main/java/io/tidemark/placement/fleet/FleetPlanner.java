@@ -9,7 +9,6 @@ import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.ReplicaChange;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +30,7 @@ final class FleetPlanner {
   private final int groupsPerNode;
   private final List<String> eligibleNodes;
   private final long bestIsolation;
+  private final int minReplicaCount;
   private final Multiset<String> replicaCounts = HashMultiset.create();
   private final Multiset<String> leaderCounts = HashMultiset.create();
 
@@ -44,6 +44,7 @@ final class FleetPlanner {
       replicaCounts.addAll(group.listTargetMembers());
       leaderCounts.add(group.preferredLeader());
     }
+    minReplicaCount = eligibleNodes.stream().mapToInt(replicaCounts::count).min().orElse(0);
   }
 
   /** Returns {@code table} with at most one group changed or added. */
@@ -165,10 +166,9 @@ final class FleetPlanner {
 
   /** Saves scoring every node for every group, each second, in a balanced cluster. */
   private boolean isOptimal(GroupAssignment group) {
-    String leastLoaded = Collections.min(eligibleNodes, comparingInt(replicaCounts::count));
     return view.scoreIsolation(group.replicas()) == bestIsolation
         && group.replicas().stream()
-            .noneMatch(node -> isImbalanced(replicaCounts, node, leastLoaded));
+            .allMatch(node -> replicaCounts.count(node) <= minReplicaCount + 1);
   }
 
   private boolean isHealthy(GroupAssignment group) {

@@ -16,7 +16,9 @@ public final class StoreMetadata {
 
   private StoreMetadata(MetadataClient metadata) {
     session = metadata.getSession();
-    groupTable = new Document<>(session, "/groups", GroupTable.class, GroupTable.EMPTY);
+    groupTable =
+        new Document<>(
+            session, "/groups", GroupTable.class, GroupTable.EMPTY, new GroupTableDiffer());
     lossyOverrides =
         new Document<>(session, "/lossy-overrides", LossyOverrides.class, LossyOverrides.EMPTY);
     shutdownRecords = new ShutdownRecords(session);
