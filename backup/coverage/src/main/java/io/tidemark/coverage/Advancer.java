@@ -9,6 +9,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
 import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.OffsetRange;
@@ -21,8 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -46,10 +45,11 @@ public final class Advancer {
   private final ForkDetector forkDetector = new ForkDetector();
   private final Map<GroupId, GroupCoverage> groups = new HashMap<>();
   private final Map<GroupId, GroupReport> latestReports = new HashMap<>();
-  private final SortedMap<GroupId, OffsetRange> flushedOffsets = new TreeMap<>();
+  private final Map<GroupId, OffsetRange> flushedOffsets = new HashMap<>();
   private final ListMultimap<GroupId, GroupReport> deferredReports =
       MultimapBuilder.treeKeys().arrayListValues().build();
   private long baselineTs;
+  private long reportHeapBytes;
 
   /**
    * Creates an advancer in which all of {@code ranges} is unknown.
@@ -116,7 +116,7 @@ public final class Advancer {
 
   /** Returns the stored offsets of each stream on which the minimum depends. */
   public ImmutableSortedMap<GroupId, OffsetRange> getStreams() {
-    return ImmutableSortedMap.copyOfSorted(flushedOffsets);
+    return ImmutableSortedMap.copyOf(flushedOffsets);
   }
 
   /** Returns up to {@code limit} ranges that hold the minimum. Scans the map. */
@@ -148,14 +148,7 @@ public final class Advancer {
    * dependencies.
    */
   public long countHeapBytes() {
-    return map.countHeapBytes()
-        + latestReports.values().stream()
-            .map(GroupReport::getWatermark)
-            .mapToLong(
-                watermark ->
-                    watermark.regions().countHeapBytes()
-                        + DEPENDENCY_HEAP_BYTES * watermark.dependencies().size())
-            .sum();
+    return map.countHeapBytes() + reportHeapBytes;
   }
 
   /** Streams the coverage of {@code range}. The advancer must not change meanwhile. */
@@ -178,10 +171,7 @@ public final class Advancer {
     }
     List<FinalWatermark> releasedRegions = listNewReleasedRegions(watermark);
     flushedOffsets.merge(group, report.stream().getOffsets(), OffsetRange::span);
-    latestReports.merge(
-        group,
-        report,
-        (old, _) -> old.getWatermark().closedTs() > watermark.closedTs() ? old : report);
+    recordLatestReport(report);
 
     List<ConditionalSpan> exceptions = listExceptions(watermark);
     var exceptionRanges = new KeyRanges(Lists.transform(exceptions, ConditionalSpan::range));
@@ -196,6 +186,22 @@ public final class Advancer {
     }
     releasedRegions.forEach(this::mergeFinalWatermark);
     gatedSpans.retryGroup(group);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A delta without region changes keeps its parent's set.
+  private void recordLatestReport(GroupReport report) {
+    Watermark next = report.getWatermark();
+    GroupReport latest = latestReports.get(next.group());
+    if (latest != null && latest.getWatermark().closedTs() > next.closedTs()) {
+      return;
+    }
+    latestReports.put(next.group(), report);
+    RegionSet knownRegions = latest == null ? RegionSet.EMPTY : latest.getWatermark().regions();
+    int knownDependencyCount = latest == null ? 0 : latest.getWatermark().dependencies().size();
+    reportHeapBytes += DEPENDENCY_HEAP_BYTES * (next.dependencies().size() - knownDependencyCount);
+    if (next.regions() != knownRegions) {
+      reportHeapBytes += next.regions().countHeapBytes() - knownRegions.countHeapBytes();
+    }
   }
 
   private void deferReport(GroupId group, GroupReport report) {
@@ -228,6 +234,9 @@ public final class Advancer {
     GroupReport latest = latestReports.get(watermark.group());
     if (latest == null) {
       return watermark.releasedRegions();
+    }
+    if (latest.getWatermark().releasedRegions().equals(watermark.releasedRegions())) {
+      return List.of();
     }
     Set<FinalWatermark> merged = Sets.newIdentityHashSet();
     merged.addAll(latest.getWatermark().releasedRegions());

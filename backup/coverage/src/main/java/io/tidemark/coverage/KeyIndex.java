@@ -36,6 +36,7 @@ final class KeyIndex {
   private SpanLeaf cursorLeaf = new SpanLeaf(Key.MINIMUM);
 
   private int cursorIndex;
+  private long heapBytes;
 
   KeyIndex(ValueIndex valueIndex) {
     this.valueIndex = valueIndex;
@@ -103,7 +104,13 @@ final class KeyIndex {
   }
 
   long countHeapBytes() {
-    return leaves.values().stream().mapToLong(SpanLeaf::countHeapBytes).sum();
+    return heapBytes;
+  }
+
+  private void recountHeapBytes(SpanLeaf leaf) {
+    heapBytes -= leaf.countedHeapBytes;
+    leaf.countedHeapBytes = leaf.countHeapBytes();
+    heapBytes += leaf.countedHeapBytes;
   }
 
   /** Reduces the tracked spans to at most {@code maxSliceCount} slices. */
@@ -193,10 +200,12 @@ final class KeyIndex {
   }
 
   private void rebalanceLeaf() {
+    SpanLeaf leaf = cursorLeaf;
     SpanLeaf next = cursorLeaf.next;
     if (cursorLeaf.size() > SpanLeaf.CAPACITY) {
       SpanLeaf right = cursorLeaf.splitInHalf();
       leaves.put(right.firstKey, right);
+      recountHeapBytes(right);
       if (cursorIndex >= cursorLeaf.size()) {
         cursorIndex -= cursorLeaf.size();
         cursorLeaf = right;
@@ -207,7 +216,9 @@ final class KeyIndex {
       int boundaryIndex = cursorLeaf.size();
       leaves.remove(next.firstKey);
       cursorLeaf.mergeWithNext();
+      heapBytes -= next.countedHeapBytes;
       coalesceWithPrevious(boundaryIndex);
     }
+    recountHeapBytes(leaf);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.coverage;
 
+import com.google.common.collect.ImmutableList;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.proto.SegmentReference;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.Optional;
 public record RunUploads(
     String node, long runId, List<SegmentReference> segments, Optional<FlushReport> report) {
   public RunUploads {
-    segments = List.copyOf(segments);
+    segments = ImmutableList.copyOf(segments);
   }
 
   /** Returns the sequence of the newest segment. */

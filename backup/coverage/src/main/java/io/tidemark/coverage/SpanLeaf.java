@@ -19,6 +19,9 @@ final class SpanLeaf {
 
   @Nullable SpanLeaf next;
 
+  /** The value of {@link #countHeapBytes} that the total of the index includes. */
+  long countedHeapBytes;
+
   SpanLeaf(Key firstKey) {
     this.firstKey = firstKey;
   }

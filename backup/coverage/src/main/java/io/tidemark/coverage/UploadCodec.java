@@ -1,12 +1,12 @@
 package io.tidemark.coverage;
 
+import com.google.common.collect.ImmutableList;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.proto.AgentUpdate;
 import io.tidemark.api.proto.SegmentListMessage;
 import io.tidemark.api.proto.SegmentReference;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +66,15 @@ public final class UploadCodec {
 
     SegmentListMessage list = update.getSegments();
     Optional<RunUploads> parent = findParent(previous, list.getRunId());
-    List<SegmentReference> segments = new ArrayList<>();
-    parent.ifPresent(known -> segments.addAll(known.listSegmentsFrom(list.getFirstSequence())));
-    segments.addAll(list.getAddedSegmentsList());
-    checkSequences(list, segments);
+    List<SegmentReference> known =
+        parent.map(uploads -> uploads.listSegmentsFrom(list.getFirstSequence())).orElse(List.of());
+    List<SegmentReference> segments =
+        ImmutableList.<SegmentReference>builderWithExpectedSize(
+                known.size() + list.getAddedSegmentsCount())
+            .addAll(known)
+            .addAll(list.getAddedSegmentsList())
+            .build();
+    checkSequences(list, segments, known.size());
     return Optional.of(
         new RunUploads(
             list.getNode(),
@@ -82,8 +87,10 @@ public final class UploadCodec {
     return Optional.ofNullable(previous).filter(uploads -> uploads.runId() == runId);
   }
 
-  private static void checkSequences(SegmentListMessage list, List<SegmentReference> segments) {
-    for (int index = 0; index < Math.max(1, segments.size()); index++) {
+  /** The first {@code knownCount} segments are consecutive, so only the last of them is checked. */
+  private static void checkSequences(
+      SegmentListMessage list, List<SegmentReference> segments, int knownCount) {
+    for (int index = Math.max(0, knownCount - 1); index < Math.max(1, segments.size()); index++) {
       long expectedSequence = list.getFirstSequence() + index;
       if (segments.isEmpty() || segments.get(index).getSequence() != expectedSequence) {
         throw new InvalidInputException(

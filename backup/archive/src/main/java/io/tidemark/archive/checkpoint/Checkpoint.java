@@ -5,7 +5,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.store.ClockStep;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -107,8 +107,10 @@ public record Checkpoint(
 
   private Checkpoint extendStreams(
       Optional<Publication> newPublication, Map<GroupId, OffsetRange> newStreams) {
-    Map<GroupId, OffsetRange> extended = new HashMap<>(streams);
-    newStreams.forEach((group, offsets) -> extended.merge(group, offsets, OffsetRange::span));
+    Map<GroupId, OffsetRange> merged = new LinkedHashMap<>(streams);
+    newStreams.forEach((group, offsets) -> merged.merge(group, offsets, OffsetRange::span));
+    // The entries are nearly sorted, and neither constructor copies this map again.
+    Map<GroupId, OffsetRange> extended = ImmutableSortedMap.copyOf(merged);
     return new Checkpoint(
         task,
         revision + 1,

@@ -8,13 +8,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The offsets of each stream that the owner has found, or that the checkpoint object records. */
 final class FoundOffsets {
   /** The offsets from the start of each stream to its first hole. */
-  private final SortedMap<GroupId, OffsetRange> prefixes = new TreeMap<>();
+  private final Map<GroupId, OffsetRange> prefixes = new HashMap<>();
 
   /** The last offset of each interval that does not adjoin its prefix yet, by first offset. */
   private final Map<GroupId, NavigableMap<Long, Long>> detachedIntervals = new HashMap<>();
@@ -37,6 +36,14 @@ final class FoundOffsets {
 
   void addInterval(StreamOffsetsMessage interval) {
     var group = new GroupId(interval.getGroup());
+    OffsetRange prefix = prefixes.get(group);
+    if (prefix != null && interval.getFirstOffset() <= prefix.last()) {
+      prefixes.put(
+          group,
+          new OffsetRange(prefix.first(), Math.max(prefix.last(), interval.getLastOffset())));
+      extendPrefix(group);
+      return;
+    }
     detachedIntervals
         .computeIfAbsent(group, _ -> new TreeMap<>())
         .merge(interval.getFirstOffset(), interval.getLastOffset(), Math::max);
@@ -54,8 +61,8 @@ final class FoundOffsets {
   }
 
   /** Returns a live view of the prefixes. */
-  SortedMap<GroupId, OffsetRange> getPrefixes() {
-    return Collections.unmodifiableSortedMap(prefixes);
+  Map<GroupId, OffsetRange> getPrefixes() {
+    return Collections.unmodifiableMap(prefixes);
   }
 
   private boolean containsOffsets(GroupId group, long firstOffset, long lastOffset) {
@@ -74,5 +81,8 @@ final class FoundOffsets {
       lastOffset = Math.max(lastOffset, intervals.pollFirstEntry().getValue());
     }
     prefixes.put(group, new OffsetRange(prefix.first(), lastOffset));
+    if (intervals.isEmpty()) {
+      detachedIntervals.remove(group);
+    }
   }
 }

@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 /** Synthetic nodes in this process, each a registered member with its own port. Not thread-safe. */
 final class SyntheticFleet implements AutoCloseable {
   private static final int MAX_CONCURRENT_REGISTRATIONS = 64;
-  private static final int NODES_PER_OBJECT = 16;
 
   /** The objects are reused in rotation. There are more than the owner remembers as found. */
   private static final int MAX_OBJECT_COUNT = 5000;
@@ -93,17 +92,17 @@ final class SyntheticFleet implements AutoCloseable {
       throws InterruptedException {
     flushCount++;
     long startNanos = System.nanoTime();
-    for (int firstIndex = 0; firstIndex < watermarks.size(); firstIndex += NODES_PER_OBJECT) {
+    for (int firstIndex = 0; firstIndex < watermarks.size(); firstIndex += getNodesPerObject()) {
       long dueNanos = startNanos + spread.toNanos() * firstIndex / watermarks.size();
       TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
-      IntStream.range(firstIndex, Math.min(watermarks.size(), firstIndex + NODES_PER_OBJECT))
+      IntStream.range(firstIndex, Math.min(watermarks.size(), firstIndex + getNodesPerObject()))
           .parallel()
           .forEach(index -> reportWatermark(index, watermarks.get(index), transactions));
     }
   }
 
   void reportWatermark(int nodeIndex, Watermark watermark, TransactionHistory transactions) {
-    int objectIndex = flushCount * countUploadGroups() + nodeIndex / NODES_PER_OBJECT;
+    int objectIndex = flushCount * countUploadGroups() + nodeIndex / getNodesPerObject();
     nodes
         .get(nodeIndex)
         .agent()
@@ -111,7 +110,12 @@ final class SyntheticFleet implements AutoCloseable {
   }
 
   private int countUploadGroups() {
-    return Math.ceilDiv(nodes.size(), NODES_PER_OBJECT);
+    return Math.ceilDiv(nodes.size(), getNodesPerObject());
+  }
+
+  /** The size of the upload groups that real agents form. */
+  private int getNodesPerObject() {
+    return Math.clamp(Math.ceilDiv(nodes.size(), 16), 16, 32);
   }
 
   void sendHeartbeats() {
