@@ -69,14 +69,6 @@ public final class FlushLoop implements AutoCloseable {
   private final FeedViolationFlag violationLatch;
   private final Consumer<RunUploads> uploadConsumer;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-
-  /**
-   * Sealing a backlog on a virtual thread would occupy one of the node's few carriers for seconds.
-   */
-  private final ExecutorService sealExecutor =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("seal-segments").daemon().factory());
-
   private final Semaphore flushRequests = new Semaphore(0);
   private final WatermarkCollector collector;
   private final CursorCommitter cursorCommitter;
@@ -119,7 +111,13 @@ public final class FlushLoop implements AutoCloseable {
     idleSchedule = new IdleSchedule(feed, spec.getMaxFlushInterval());
     collector = new WatermarkCollector(feed, currentTask, executor, config.storedLocks());
     cursorCommitter = new CursorCommitter(feed, spec.incarnation());
-    runTask = PeriodicTask.start("flush-" + spec.name(), RETRY_DELAY, this::executeRun);
+    // Sealing a backlog on a virtual thread would occupy one of the node's few carriers for
+    // seconds.
+    runTask =
+        PeriodicTask.start(
+            Thread.ofPlatform().name("flush-" + spec.name()).daemon(),
+            RETRY_DELAY,
+            this::executeRun);
   }
 
   /** Makes a flush begin after this call, without waiting for a tick. Requests coalesce. */
@@ -159,7 +157,6 @@ public final class FlushLoop implements AutoCloseable {
   @Override
   public void close() {
     runTask.close();
-    sealExecutor.shutdownNow();
     executor.shutdownNow();
     cursorCommitter.close();
   }
@@ -283,7 +280,7 @@ public final class FlushLoop implements AutoCloseable {
   private void uploadSegments(FlushRun run, PendingUploads uploads)
       throws InterruptedException, ExecutionException {
     for (boolean isBacklog = false; run.isFlushing() && !ledger.isRejected(); isBacklog = true) {
-      LongSupplier upload = sealExecutor.submit(() -> sealSegment(uploads)).get();
+      LongSupplier upload = sealSegment(uploads);
       // The last segment of a backlog waits for the others, which its report cannot be used
       // without.
       uploads.awaitUploads(isBacklog && !run.isFlushing() ? 0 : MAX_PARALLEL_UPLOADS - 1);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -56,8 +57,15 @@ final class WatermarkCollector {
    */
   Map<GroupId, ClosedStream> closeStreams(Set<GroupId> groups)
       throws InterruptedException, ExecutionException {
+    // Most nodes lead one group, which needs no other thread.
     List<Future<Optional<ClosedStream>>> calls =
-        groups.stream().map(group -> executor.submit(() -> closeStream(group))).toList();
+        groups.stream()
+            .map(
+                group ->
+                    groups.size() == 1
+                        ? CompletableFuture.completedFuture(closeStream(group))
+                        : executor.submit(() -> closeStream(group)))
+            .toList();
     Map<GroupId, ClosedStream> streams = new HashMap<>();
     for (Future<Optional<ClosedStream>> call : calls) {
       call.get().ifPresent(stream -> streams.put(stream.closed().watermark().group(), stream));

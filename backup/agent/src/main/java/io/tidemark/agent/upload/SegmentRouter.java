@@ -1,6 +1,7 @@
 package io.tidemark.agent.upload;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.api.proto.AgentGrpc;
@@ -20,6 +21,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class SegmentRouter {
   private static final Logger logger = LoggerFactory.getLogger(SegmentRouter.class);
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration UPLOAD_GROUP_LIFETIME = Duration.ofSeconds(1);
   private static final int MAX_UPLOADER_COUNT = 2;
 
   /** A larger segment is worth its own PUT, and is relayed only if that fails. */
@@ -71,13 +74,16 @@ public final class SegmentRouter {
   private final SegmentCombiner localCombiner;
   private final RequestHedger latencies = new RequestHedger();
   private final UploaderHealth health = new UploaderHealth();
+  private List<Member> knownNodes = List.of();
+  private List<Member> knownUploadGroup = List.of();
 
   /** The uploader that waits for this node's next segment. */
   private final AtomicReference<Optional<Member>> currentUploader =
       new AtomicReference<>(Optional.empty());
 
-  private List<Member> knownNodes = List.of();
-  private List<Member> uploadGroup = List.of();
+  /** Listing the nodes takes time in proportion to the cluster, so not every flush does it. */
+  private final Supplier<List<Member>> uploadGroup =
+      Suppliers.memoizeWithExpiration(this::findUploadGroup, UPLOAD_GROUP_LIFETIME);
 
   public SegmentRouter(
       String node,
@@ -94,7 +100,7 @@ public final class SegmentRouter {
 
   /** Returns whether this node shares objects with others, whose flushes must then coincide. */
   public boolean isCombining() {
-    return !listUploadGroup().isEmpty();
+    return !uploadGroup.get().isEmpty();
   }
 
   /**
@@ -238,7 +244,7 @@ public final class SegmentRouter {
 
   private synchronized List<Route> selectRelays() {
     long nowNanos = System.nanoTime();
-    return listUploadGroup().stream()
+    return uploadGroup.get().stream()
         .filter(member -> !health.isAvoided(member.name(), nowNanos))
         .limit(MAX_UPLOADER_COUNT)
         .map(Route::new)
@@ -246,15 +252,15 @@ public final class SegmentRouter {
   }
 
   /** Returns this node's upload group, or an empty list if it uploads alone. */
-  private synchronized List<Member> listUploadGroup() {
+  private List<Member> findUploadGroup() {
     if (!config.combinedUploads()) {
       return List.of();
     }
     List<Member> nodes = peers.nodes().get();
     if (!nodes.equals(knownNodes)) {
       knownNodes = nodes;
-      uploadGroup = UploadGroups.findUploadGroup(node, nodes);
+      knownUploadGroup = UploadGroups.findUploadGroup(node, nodes);
     }
-    return uploadGroup.size() > 1 ? uploadGroup : List.of();
+    return knownUploadGroup.size() > 1 ? knownUploadGroup : List.of();
   }
 }
