@@ -73,6 +73,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   private final RaftOptions protocolOptions;
   private final FileLogStorage log;
   private final TermStorage termStorage;
+  private final ApplyPacer applyPacer = new ApplyPacer();
   private volatile @Nullable CheckedRaftSnapshotStorage snapshotStorage;
 
   /** Incomplete while {@link #changePeers} runs. */
@@ -305,8 +306,10 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
         (index > 0 || request.getEntriesCount() > 0)
             && index < snapshot.getIndex()
             && (index < log.getFirstLogIndex() || index > log.getLastLogIndex());
+    AppendEntriesRequest append =
+        startsBeforeLog ? AppendRequests.skipSnapshotEntries(request, snapshot) : request;
     return super.handleAppendEntriesRequest(
-        startsBeforeLog ? AppendRequests.skipSnapshotEntries(request, snapshot) : request, done);
+        applyPacer.paceRequest(append, System.nanoTime()), done);
   }
 
   /**
