@@ -102,7 +102,7 @@ public final class RegionData {
             change.commitTs(),
             change.value());
       }
-      case STORED_OUTCOMES -> storage.putRow(Table.OUTCOMES, key, value.toByteArray());
+      case STORED_OUTCOMES -> outcomes.storeRow(key, value.toByteArray());
       case PINNED_COMMITS -> outcomes.importPin(RowMessages.parseRow(PinnedCommit.parser(), value));
       case LOCKS ->
           locks.putLock(Lock.fromMessage(RowMessages.parseRow(LockState.parser(), value)));

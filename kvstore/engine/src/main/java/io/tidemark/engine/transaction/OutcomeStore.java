@@ -60,12 +60,20 @@ public final class OutcomeStore {
   private final NavigableMap<Key, Long> pinnedCommitTsByRowKey = new TreeMap<>();
   private final NavigableSet<Pin> pinsByCommitTs = new TreeSet<>();
 
+  /** No stored row has a later start timestamp, so a new transaction needs no lookup. */
+  private long maxStoredStartTs;
+
   public OutcomeStore(
       Storage storage, VersionStore versions, GroupTimestamps timestamps, GroupSnapshot snapshot) {
     this.storage = storage;
     this.versions = versions;
     this.timestamps = timestamps;
     snapshot.getPinnedCommitsList().forEach(this::importPin);
+    try (RowIterator rows = storage.openIterator(Table.OUTCOMES, List.of(KeyRange.ALL))) {
+      while (rows.advanceRow()) {
+        recordStoredRow(rows.getKey());
+      }
+    }
   }
 
   /** Returns the recorded outcome of a transaction that has no primary lock. */
@@ -87,8 +95,7 @@ public final class OutcomeStore {
   }
 
   void recordRollback(Key primaryKey, long startTs) {
-    storage.putRow(
-        Table.OUTCOMES,
+    storeRow(
         ExpiringRows.encodeRowKey(primaryKey, startTs),
         ExpiringRows.encodeRowValue(startTs + 1, new byte[0]));
   }
@@ -126,7 +133,7 @@ public final class OutcomeStore {
             .toList();
     for (Key rowKey : rowKeys) {
       byte[] commitTs = Longs.toByteArray(requireNonNull(removePin(rowKey)));
-      storage.putRow(Table.OUTCOMES, rowKey, ExpiringRows.encodeRowValue(Long.MAX_VALUE, commitTs));
+      storeRow(rowKey, ExpiringRows.encodeRowValue(Long.MAX_VALUE, commitTs));
     }
   }
 
@@ -165,6 +172,12 @@ public final class OutcomeStore {
         .toList();
   }
 
+  /** The only way in which a row enters {@link Table#OUTCOMES}. */
+  public void storeRow(Key rowKey, byte[] row) {
+    recordStoredRow(rowKey);
+    storage.putRow(Table.OUTCOMES, rowKey, row);
+  }
+
   public void importPin(PinnedCommit pin) {
     putPin(Key.of(pin.getRowKey()), pin.getCommitTs());
   }
@@ -176,6 +189,10 @@ public final class OutcomeStore {
 
   public void saveState(GroupSnapshot.Builder snapshot) {
     snapshot.addAllPinnedCommits(exportPins(KeyRange.ALL));
+  }
+
+  private void recordStoredRow(Key rowKey) {
+    maxStoredStartTs = Math.max(maxStoredStartTs, ExpiringRows.decodeTimestamp(rowKey));
   }
 
   private void putPin(Key rowKey, long commitTs) {
@@ -199,7 +216,10 @@ public final class OutcomeStore {
   }
 
   private @Nullable TransactionStatus findStoredOutcome(Key rowKey) {
-    byte[] row = storage.findValue(Table.OUTCOMES, rowKey);
+    byte[] row =
+        ExpiringRows.decodeTimestamp(rowKey) <= maxStoredStartTs
+            ? storage.findValue(Table.OUTCOMES, rowKey)
+            : null;
     if (row == null || ExpiringRows.decodeExpiryTs(row) <= timestamps.getGcTs()) {
       return null;
     }
