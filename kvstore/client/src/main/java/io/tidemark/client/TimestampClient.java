@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Iterables;
 import io.grpc.Deadline;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
@@ -15,15 +17,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches timestamps from placement, with one RPC for all concurrent requests that are not urgent.
- * Thread-safe.
+ * Fetches timestamps from placement, with one message for all concurrent requests that are not
+ * urgent. It uses a stream from its event loop while that works. Otherwise a thread makes a unary
+ * call, which finds the leader and reports failures. Thread-safe.
  *
  * <p>Invariant: a request is answered by an RPC that was sent after it. So its timestamp is greater
  * than every timestamp that any client had received before, and nothing can be prefetched.
@@ -46,15 +50,21 @@ public final class TimestampClient implements AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable Reading lastReading;
 
-  // The remaining fields belong to the thread of sender.
-  private @Nullable TimestampStream stream;
-  private Deadline streamRetryTime = Deadlines.createDeadline(Duration.ZERO);
-  private Deadline pauseEnd = Deadlines.createDeadline(Duration.ZERO);
+  /** The batch that {@link #sender} has yet to take. It is empty if it has not been drained. */
+  private final AtomicReference<@Nullable List<CompletableFuture<Long>>> unaryBatch =
+      new AtomicReference<>();
+
+  /** Whether a batch is scheduled or in progress. Only that batch writes the remaining fields. */
+  private final AtomicBoolean hasBatch = new AtomicBoolean();
+
+  private volatile @Nullable TimestampStream stream;
+  private volatile Deadline streamRetryTime = Deadlines.createDeadline(Duration.ZERO);
+  private volatile Deadline pauseEnd = Deadlines.createDeadline(Duration.ZERO);
 
   public TimestampClient(PlacementClient placement, ClientConfig config) {
     this.placement = placement;
     this.config = config;
-    this.sender = PeriodicTask.startOnDemandOnPlatformThread("timestamps", this::sendBatch);
+    this.sender = PeriodicTask.startOnDemandOnPlatformThread("timestamps", this::sendUnaryBatch);
   }
 
   /** Returns a new timestamp, or throws {@link UnavailableException} at the operation timeout. */
@@ -83,7 +93,7 @@ public final class TimestampClient implements AutoCloseable {
     if (closed) {
       failQueuedRequests();
     } else {
-      sender.requestRun();
+      startBatch();
     }
     return request;
   }
@@ -110,43 +120,91 @@ public final class TimestampClient implements AutoCloseable {
     failQueuedRequests();
   }
 
-  private void sendBatch() throws InterruptedException {
-    if (requests.isEmpty()) {
+  private void startBatch() {
+    if (requests.isEmpty() || !hasBatch.compareAndSet(false, true)) {
+      return;
+    }
+    TimestampStream openStream = stream;
+    if (openStream == null) {
+      startUnaryBatch(List.of());
+    } else {
+      var _ =
+          openStream
+              .getEventLoop()
+              .schedule(
+                  () -> sendStreamBatch(openStream),
+                  pauseEnd.timeRemaining(NANOSECONDS),
+                  NANOSECONDS);
+    }
+  }
+
+  private void sendStreamBatch(TimestampStream openStream) {
+    List<CompletableFuture<Long>> batch = drainRequests();
+    if (batch.isEmpty()) {
+      finishBatch();
+      return;
+    }
+    long requestNanos = System.nanoTime();
+    var _ =
+        openStream
+            .requestTimestamps(batch.size())
+            .thenAccept(
+                firstTs -> {
+                  if (firstTs.isPresent()) {
+                    lastReading = new Reading(firstTs.getAsLong() + batch.size() - 1, requestNanos);
+                    completeRequests(batch, firstTs.getAsLong());
+                    finishBatch();
+                  } else {
+                    stream = null;
+                    startUnaryBatch(batch);
+                  }
+                });
+  }
+
+  private void startUnaryBatch(List<CompletableFuture<Long>> batch) {
+    unaryBatch.set(batch);
+    sender.requestRun();
+    if (closed) {
+      failQueuedRequests();
+    }
+  }
+
+  private void sendUnaryBatch() throws InterruptedException {
+    if (unaryBatch.get() == null) {
       return;
     }
     NANOSECONDS.sleep(pauseEnd.timeRemaining(NANOSECONDS));
-    List<CompletableFuture<Long>> batch = drainRequests();
-    if (batch.isEmpty()) {
-      return;
-    }
+    List<CompletableFuture<Long>> drainedBatch = takeUnaryBatch();
+    List<CompletableFuture<Long>> batch = drainedBatch.isEmpty() ? drainRequests() : drainedBatch;
     try {
-      long timestamp = allocateBatch(batch.size());
-      for (CompletableFuture<Long> future : batch) {
-        future.complete(timestamp++);
+      if (!batch.isEmpty()) {
+        Deadline deadline = Deadlines.createDeadline(config.operationTimeout());
+        completeRequests(batch, allocateTimestamps(batch.size(), deadline));
+        if (streamRetryTime.isExpired()) {
+          streamRetryTime = Deadlines.createDeadline(STREAM_RETRY_DELAY);
+          stream = placement.openTimestampStream();
+        }
       }
     } catch (RuntimeException e) {
       batch.forEach(future -> future.completeExceptionally(e));
     }
-    pauseEnd = Deadlines.createDeadline(config.batchInterval());
+    finishBatch();
   }
 
-  /** Uses the stream while it works. A unary call finds the leader and reports failures. */
-  private long allocateBatch(int count) {
-    if (stream != null) {
-      long requestNanos = System.nanoTime();
-      OptionalLong firstTs = stream.tryAllocateTimestamps(count);
-      if (firstTs.isPresent()) {
-        lastReading = new Reading(firstTs.getAsLong() + count - 1, requestNanos);
-        return firstTs.getAsLong();
-      }
-      stream = null;
+  private List<CompletableFuture<Long>> takeUnaryBatch() {
+    return requireNonNullElse(unaryBatch.getAndSet(null), List.of());
+  }
+
+  private static void completeRequests(List<CompletableFuture<Long>> batch, long firstTs) {
+    for (int index = 0; index < batch.size(); index++) {
+      batch.get(index).complete(firstTs + index);
     }
-    long firstTs = allocateTimestamps(count, Deadlines.createDeadline(config.operationTimeout()));
-    if (streamRetryTime.isExpired()) {
-      streamRetryTime = Deadlines.createDeadline(STREAM_RETRY_DELAY);
-      stream = placement.openTimestampStream();
-    }
-    return firstTs;
+  }
+
+  private void finishBatch() {
+    pauseEnd = Deadlines.createDeadline(config.batchInterval());
+    hasBatch.set(false);
+    startBatch();
   }
 
   /** Returns the first of {@code count} consecutive timestamps. */
@@ -166,7 +224,8 @@ public final class TimestampClient implements AutoCloseable {
   }
 
   private void failQueuedRequests() {
-    drainRequests().forEach(future -> future.completeExceptionally(new ClientClosedException()));
+    Iterables.concat(takeUnaryBatch(), drainRequests())
+        .forEach(future -> future.completeExceptionally(new ClientClosedException()));
   }
 
   private List<CompletableFuture<Long>> drainRequests() {

@@ -153,11 +153,15 @@ public final class ChannelPool implements AutoCloseable {
   }
 
   /**
-   * Returns the thread of the direct connection to {@code node}. A message that is sent from it
+   * Returns the thread of the direct connection to {@code address}. A message that is sent from it
    * needs no thread switch. Its tasks must never block.
    */
+  public ScheduledExecutorService getEventLoop(String address) {
+    return assignEventLoop(address);
+  }
+
   public ScheduledExecutorService getEventLoop(NodeAddress node) {
-    return assignEventLoop(node.getAddress());
+    return getEventLoop(node.getAddress());
   }
 
   private EventLoop assignEventLoop(String address) {

@@ -55,7 +55,8 @@ public final class PlacementClient {
 
   /** Opens a stream to the server that answered last. Never blocks. */
   public TimestampStream openTimestampStream() {
-    return new TimestampStream(channels.getChannel(addresses.getPresumedLeader()));
+    String address = addresses.getPresumedLeader();
+    return new TimestampStream(channels.getChannel(address), channels.getEventLoop(address));
   }
 
   /** Runs the idempotent {@code rpc}, and retries transient failures until {@code deadline}. */

@@ -34,7 +34,7 @@ class TimestampStreamTest {
   @Test
   void serverWithoutTheMethodGivesNoTimestamp() {
     try (TimestampStream stream = placement.openTimestampStream()) {
-      assertThat(stream.tryAllocateTimestamps(1)).isEmpty();
+      assertThat(stream.requestTimestamps(1).join()).isEmpty();
     }
   }
 
@@ -47,10 +47,10 @@ class TimestampStreamTest {
         .untilAsserted(
             () -> {
               try (TimestampStream stream = placement.openTimestampStream()) {
-                assertThat(stream.tryAllocateTimestamps(1)).hasValue(1);
-                assertThat(stream.tryAllocateTimestamps(2)).hasValue(2);
-                assertThat(stream.tryAllocateTimestamps(DELAYED_COUNT)).isEmpty();
-                assertThat(stream.tryAllocateTimestamps(3)).isEqualTo(OptionalLong.empty());
+                assertThat(stream.requestTimestamps(1).join()).hasValue(1);
+                assertThat(stream.requestTimestamps(2).join()).hasValue(2);
+                assertThat(stream.requestTimestamps(DELAYED_COUNT).join()).isEmpty();
+                assertThat(stream.requestTimestamps(3).join()).isEqualTo(OptionalLong.empty());
               }
             });
   }
