@@ -44,6 +44,7 @@
     <module>tools/cli</module>
     <module>tests/node</module>
     <module>tests/simulation</module>
+    <module>tests/striped-storage</module>
     <module>tests/system</module>
   </modules>
 

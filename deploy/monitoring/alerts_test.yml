@@ -72,6 +72,18 @@ tests:
           - labels: 'ALERTS{alertname="TidemarkNoTask",alertstate="firing",severity="critical"}'
             value: 1
 
+  # A failover takes seconds, and must not page.
+  - interval: 5s
+    input_series:
+      - {series: 'tidemark_coordinator_owner{instance="a"}', values: 1x11 0x60}
+    promql_expr_test:
+      - expr: count by (alertstate) (ALERTS{alertname="TidemarkNoOwner"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertstate="pending"}', value: 1}]
+      - expr: count by (alertstate) (ALERTS{alertname="TidemarkNoOwner"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
   - interval: 1m
     input_series:
       - {series: 'tidemark_coordinator_owner{instance="a"}', values: 1x9 stale}

@@ -43,6 +43,8 @@ class BackupCloseIT {
             .asString();
     cli.run("task", "wait", "payments", "--until=now").assertSuccess();
     closeBackup(storage, stateLoss).assertFailure(ExitCode.FAILURE, "still writing its checkpoint");
+    cli.run("task", "start", "running", storage).assertSuccess();
+    cli.run("task", "wait", "running", "--until=now").assertSuccess();
     cli.run("task", "pause", "payments").assertSuccess();
     String copyUrl = cluster.getStorageUrl() + "-copy";
     cli.run("backup", "copy", storage, "--task=payments", "--destination=" + copyUrl)
@@ -56,6 +58,8 @@ class BackupCloseIT {
         .assertFailure(ExitCode.FAILURE, "as a live task, which is paused");
     closeBackup(storage, askCluster, stateLoss)
         .assertFailure(ExitCode.FAILURE, "'tidemark task remove' on that cluster");
+    cli.run("backup", "close", storage, "--task=running", "--yes", askCluster, stateLoss)
+        .assertFailure(ExitCode.FAILURE, "as a live task");
     closeBackup("--storage=" + copyUrl, askCluster).assertSuccess();
 
     cluster.killProcess("node-1");

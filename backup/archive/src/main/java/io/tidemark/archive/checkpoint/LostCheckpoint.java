@@ -36,12 +36,14 @@ public record LostCheckpoint(
   public enum Defect {
     MISSING,
     DAMAGED,
-    /** A delayed write has created a version from before the removal. */
+    /** A delayed write has created a version from before the removal, or before the mirror. */
     OUTDATED
   }
 
   /** Returns empty if the checkpoint object needs no repair. It only reads. */
   public static Optional<LostCheckpoint> findLoss(ObjectStore store, BackupLayout layout) {
+    // Read first, because the mirror of a running task never precedes the object.
+    Optional<CheckpointMirror.Content> mirror = new CheckpointMirror(store, layout).findContent();
     var lastRead = new AtomicReference<StoredObject>();
     Optional<Checkpoint> stored;
     try {
@@ -55,8 +57,14 @@ public record LostCheckpoint(
     } catch (DamagedBackupException _) {
       stored = Optional.empty();
     }
+    long mirroredRevision =
+        mirror
+            .filter(_ -> store.mayReplaceMissingObjects())
+            .map(content -> content.checkpoint().revision())
+            .orElse(0L);
     if (stored.filter(LostCheckpoint::isRemoved).isPresent()
-        || (stored.isPresent() && !store.containsObject(layout.getFinalCheckpointName()))) {
+        || (stored.filter(intact -> intact.revision() >= mirroredRevision).isPresent()
+            && !store.containsObject(layout.getFinalCheckpointName()))) {
       return Optional.empty();
     }
     Optional<String> etag = Optional.ofNullable(lastRead.get()).map(StoredObject::etag);
@@ -70,7 +78,7 @@ public record LostCheckpoint(
     } catch (DamagedBackupException _) {
       hasDamagedFinalCopy = true;
     }
-    Optional<CheckpointMirror.Content> mirror = new CheckpointMirror(store, layout).findContent();
+    mirror = new CheckpointMirror(store, layout).findContent();
     Optional<Checkpoint> latest =
         Stream.concat(mirror.map(CheckpointMirror.Content::checkpoint).stream(), stored.stream())
             .max(Comparator.comparingLong(Checkpoint::revision));

@@ -126,6 +126,20 @@ class CheckpointMirrorTest {
   }
 
   @Test
+  void repairFindsAnObjectThatIsOlderThanTheMirror() {
+    byte[] outdated = store.getObject(LAYOUT.getCheckpointName()).orElseThrow().content();
+    assertApplied(ownerStore.applyTransition(createPublish(OWNER, 200)));
+    assertThat(LostCheckpoint.findLoss(store, LAYOUT)).isEmpty();
+    deleteCheckpoint();
+    store.putImmutable(LAYOUT.getCheckpointName(), outdated);
+
+    LostCheckpoint lost = LostCheckpoint.findLoss(store, LAYOUT).orElseThrow();
+
+    assertThat(lost.defect()).isEqualTo(LostCheckpoint.Defect.OUTDATED);
+    assertThat(lost.copy().orElseThrow().getBaselineTs()).isEqualTo(200);
+  }
+
+  @Test
   void lossOfTheFinalCopyTooDoesNotUndoAClose() {
     Checkpoint removed = closeWithoutFinalCopy();
     deleteCheckpoint();

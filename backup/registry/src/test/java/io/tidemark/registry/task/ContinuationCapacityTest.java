@@ -1,5 +1,6 @@
 package io.tidemark.registry.task;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,7 +66,8 @@ class ContinuationCapacityTest {
 
     for (RestoreReservation restore : List.of(named, named.finishAt(60))) {
       byte[] document = DocumentCodec.encodeDocument("restore", restore);
-      assertThat(restore.childName() != null).isEqualTo(restore.isActive());
+      assertThat(new String(document, UTF_8).contains("\"child_name\":\"payments\""))
+          .isEqualTo(restore.isActive());
       assertThat(DocumentCodec.decodeDocument("restore", document, RestoreReservation.class))
           .isEqualTo(restore);
     }
