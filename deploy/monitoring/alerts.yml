@@ -27,6 +27,24 @@ groups:
           summary: "Task {{ $labels.task }} has failed; new writes are not backed up."
           runbook: "docs/runbook.md#failed"
 
+      - alert: TidemarkStandbyLagging
+        expr: >-
+          max by (task) (tidemark_standby_lag_seconds - 1.1 * tidemark_standby_delay_seconds) > 30
+          and on (task) tidemark_standby_state{state=~"following|promoting"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby of task {{ $labels.task }} is {{ $value | humanizeDuration }} further behind than its delay."
+          runbook: "docs/runbook.md#a-standby-lags"
+
+      - alert: TidemarkStandbyBlocked
+        expr: max by (task) (tidemark_standby_blocked)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby of task {{ $labels.task }} is blocked."
+          runbook: "docs/runbook.md#a-standby-lags"
+
       - alert: TidemarkBackupDamaged
         expr: max by (task) (tidemark_task_damaged) > 0
         for: 2m

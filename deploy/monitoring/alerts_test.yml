@@ -289,3 +289,21 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="TidemarkCheckpointInFuture",alertstate="firing",severity="critical",task="a"}'
             value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_standby_state{task="a",state="following"}', values: 1x209}
+      - {series: 'tidemark_standby_delay_seconds{task="a"}', values: 3600x209}
+      - {series: 'tidemark_standby_lag_seconds{task="a"}', values: 3700x9 3700+60x200}
+      - {series: 'tidemark_standby_blocked{task="a",reason="unavailable"}', values: _x10 1x199}
+    alert_rule_test:
+      - {alertname: TidemarkStandbyLagging, eval_time: 9m}
+      - {alertname: TidemarkStandbyBlocked, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname=~"TidemarkStandby.*"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkStandbyLagging",alertstate="firing",severity="critical",task="a"}'
+            value: 1
+          - labels: 'ALERTS{alertname="TidemarkStandbyBlocked",alertstate="firing",severity="warning",task="a"}'
+            value: 1

@@ -287,7 +287,8 @@ public record MaintenanceSchedule(
     if (expiredTs > backup.getEarliestTs()) {
       // A window that was lost or put back lacks the pins of later children.
       for (Pin pin : Pins.listNeededPins(backup.store(), backup.layout(), backup.encryption())) {
-        expiredTs = Math.min(expiredTs, pin.getRestoredTs());
+        // The window's transition applies the pin of a standby, which can expire.
+        expiredTs = pin.hasExpiryTs() ? expiredTs : Math.min(expiredTs, pin.getRestoredTs());
       }
     }
     return BackupMaintainer.raiseEarliestTs(backup, expiredTs);

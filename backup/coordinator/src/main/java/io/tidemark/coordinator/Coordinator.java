@@ -19,6 +19,7 @@ import io.tidemark.coordinator.failover.OwnerHealthChecks;
 import io.tidemark.coordinator.failover.StandbyWarmUp;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.owner.OwnerService;
+import io.tidemark.coordinator.status.StandbyMetrics;
 import io.tidemark.coordinator.status.StatusMonitor;
 import io.tidemark.coordinator.status.StatusPage;
 import io.tidemark.coordinator.status.StatusReader;
@@ -28,6 +29,7 @@ import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.watchdog.TermWatchdog;
+import io.tidemark.registry.standby.StandbyRegistry;
 import io.tidemark.registry.timeline.TimelineSourceStore;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -52,6 +54,7 @@ public final class Coordinator implements AutoCloseable {
   private final HeapMonitor heapMonitor;
   private final StatusMonitor statusMonitor;
   private final TaskMetrics taskMetrics;
+  private final StandbyMetrics standbyMetrics;
   private final PeriodicTask warmUpTask;
   private final PeriodicTask clockStepTask;
 
@@ -76,9 +79,14 @@ public final class Coordinator implements AutoCloseable {
     statusMonitor = new StatusMonitor(statusReader);
     taskMetrics = new TaskMetrics(statusMonitor);
     PrometheusRegistry.defaultRegistry.register(taskMetrics);
+    standbyMetrics = new StandbyMetrics(StandbyRegistry.of(metadata));
+    PrometheusRegistry.defaultRegistry.register(standbyMetrics);
     server
         .getHttpEndpoint()
-        .addHandler("/", new StatusPage(server.getName(), statusReader, statusMonitor));
+        .addHandler(
+            "/",
+            new StatusPage(
+                server.getName(), statusReader, statusMonitor, standbyMetrics::findStatus));
     RpcServer rpcServer = server.getRpcServer();
     rpcServer.addService(ownerService, Role.READER);
     rpcServer.addService(watchdog, Role.NODE);
@@ -150,6 +158,7 @@ public final class Coordinator implements AutoCloseable {
     warmUpTask.close();
     clockStepTask.close();
     PrometheusRegistry.defaultRegistry.unregister(taskMetrics);
+    PrometheusRegistry.defaultRegistry.unregister(standbyMetrics);
     statusMonitor.close();
     registration.close();
     context.sourceStore().close();

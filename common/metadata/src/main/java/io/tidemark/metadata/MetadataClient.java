@@ -205,17 +205,22 @@ public final class MetadataClient implements AutoCloseable {
 
   /** Joins the election of {@code role} as a standby that deposes a leader which has stopped. */
   public Candidate joinElection(ServerContext context, MemberRole role, ElectionListener listener) {
+    return joinElection(context, role, getElection(role), listener);
+  }
+
+  /** As the other overload, for an election among some processes of {@code role}. */
+  public Candidate joinElection(
+      ServerContext context, MemberRole role, Election election, ElectionListener listener) {
     // Starts to fill the cache.
     var _ = membership.getCachedMembers(role);
-    return getElection(role)
-        .joinElection(
-            context.getName(),
-            listener,
-            (name, timeout) ->
-                membership
-                    .findChannel(name, context.getChannelPool())
-                    .map(channel -> RunProbe.isAnswering(channel, timeout))
-                    .orElse(true));
+    return election.joinElection(
+        context.getName(),
+        listener,
+        (name, timeout) ->
+            membership
+                .findChannel(name, context.getChannelPool())
+                .map(channel -> RunProbe.isAnswering(channel, timeout))
+                .orElse(true));
   }
 
   /**

@@ -2,8 +2,10 @@ package io.tidemark.backupadapter;
 
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.api.restore.RollbackTarget;
+import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.SourceStore;
+import io.tidemark.backupadapter.standby.ClusterStandbyStore;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.runtime.ServerContext;
@@ -20,6 +22,12 @@ public final class BundledStoreAdapter implements EmbeddedAdapter {
   @Override
   public SourceStore openSourceStore(ServerContext context, MetadataClient metadata) {
     return new BundledSourceStore(context, metadata);
+  }
+
+  @Override
+  public StandbyStore openStandbyStore(
+      ClusterConfig config, MetadataClient metadata, ChannelPool channels) {
+    return new ClusterStandbyStore(config, metadata, channels);
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.tidemark.api.proto.ListRestoresResponse;
 import io.tidemark.api.proto.RestoreInfo;
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.client.KeyValue;
+import io.tidemark.client.StandbyReadException;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.client.routing.LeaderCaller;
@@ -75,7 +76,11 @@ public final class ClusterRestoreTarget implements RestoreTarget {
 
   @Override
   public Optional<Key> findFirstKey(KeyRanges ranges) {
-    return client.openSnapshot().scan(ranges).findFirst().map(KeyValue::key);
+    try {
+      return client.openSnapshot().scan(ranges).findFirst().map(KeyValue::key);
+    } catch (StandbyReadException _) {
+      return Optional.empty(); // The standby is seeding. The fence checks its ranges.
+    }
   }
 
   @Override

@@ -3,17 +3,26 @@ package io.tidemark.backupadapter;
 import com.google.common.io.Closer;
 import io.tidemark.agent.BackupAgent;
 import io.tidemark.api.restore.RestoreSink;
+import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.backupadapter.retention.ClusterBacklogLimit;
 import io.tidemark.backupadapter.retention.TaskRetention;
+import io.tidemark.backupadapter.standby.ClusterStandbyStore;
+import io.tidemark.backupadapter.standby.GroupRoleService;
+import io.tidemark.backupadapter.standby.SuccessorGate;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.node.Node;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.restore.rollback.RollbackReleaser;
+import io.tidemark.restore.standby.StandbyService;
+import io.tidemark.restore.standby.SuccessorWatch;
 import io.tidemark.restore.worker.RestoreWorkerService;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.Role;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +47,10 @@ public final class NodeAdapter implements Closeable {
             Node.start(context, metadata, ClusterBacklogLimit.addLabels(labels, context), hooks));
     TaskRetention retention;
     try {
+      var successorWatch =
+          new SuccessorWatch(metadata, this::openStandbyStore, this::hostsLowestGroup);
+      parts.register(successorWatch::close);
+      node.getGroups().setPrewriteCheck(new SuccessorGate(successorWatch)::checkPrewrite);
       retention =
           new TaskRetention(context, metadata, node.getGroups(), node.getClient()::fetchTimestamp);
     } catch (RuntimeException e) {
@@ -56,6 +69,10 @@ public final class NodeAdapter implements Closeable {
     var target =
         new ClusterRestoreTarget(
             node.getClient(), context.getConfig(), metadata, context.getChannelPool());
+    context
+        .getRpcServer()
+        .addService(
+            new GroupRoleService(node.getGroups(), metadata.getClusterVersion()), Role.ADMIN);
     restoreSink = new StoreRestoreSink(node.getGroups(), target, node.getFileStager());
     context
         .getRpcServer()
@@ -64,10 +81,16 @@ public final class NodeAdapter implements Closeable {
             Role.ADMIN);
   }
 
-  /** Starts the backup agent, the restore worker and the release of abandoned rollbacks. */
+  /**
+   * Starts the backup agent, the restore worker, the standby and the release of abandoned
+   * rollbacks.
+   */
   public void startBackupServices() {
     parts.register(BackupAgent.start(context, metadata, feed, feed));
     RestoreWorkerService.registerService(context, restoreSink);
+    parts.register(
+        new StandbyService(context, metadata, this::openStandbyStore, this::hostsLowestGroup)
+            ::close);
     var releaser =
         new RollbackReleaser(
             metadata,
@@ -76,6 +99,18 @@ public final class NodeAdapter implements Closeable {
             Thread::startVirtualThread);
     parts.register(
         PeriodicTask.start("release-rollbacks", RollbackReleaser.POLL_INTERVAL, releaser)::close);
+  }
+
+  private StandbyStore openStandbyStore() {
+    return new ClusterStandbyStore(context.getConfig(), metadata, context.getChannelPool());
+  }
+
+  /** Selects a few nodes in different zones, whatever the size of the cluster. */
+  private boolean hostsLowestGroup() {
+    return StoreMetadata.of(metadata).getGroupTable().getCachedValue().groups().stream()
+        .min(Comparator.comparing(GroupAssignment::group))
+        .filter(lowest -> lowest.replicas().contains(context.getName()))
+        .isPresent();
   }
 
   private Set<String> listLedRollbackIds() {

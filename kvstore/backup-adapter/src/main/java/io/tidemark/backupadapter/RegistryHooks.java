@@ -2,7 +2,6 @@ package io.tidemark.backupadapter;
 
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.node.BackupHooks;
-import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.WriteLosses;
 import java.time.Duration;
@@ -24,7 +23,7 @@ public final class RegistryHooks implements BackupHooks {
 
   public static boolean isRestoring(MetadataClient metadata) {
     return TaskRegistry.of(metadata).readState().restores().stream()
-        .anyMatch(RestoreReservation::isActive);
+        .anyMatch(restore -> restore.isActive() && !restore.isStandby());
   }
 
   @Override

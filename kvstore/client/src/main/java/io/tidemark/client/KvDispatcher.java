@@ -406,7 +406,9 @@ final class KvDispatcher implements AutoCloseable {
               error.getMessage(), error.getKey().isEmpty() ? null : Key.of(error.getKey()));
       case INVALID_ARGUMENT -> throw new InvalidInputException(error.getMessage());
       case TIMESTAMP_TOO_OLD, RESTORING, UNRECOGNIZED ->
-          throw new TidemarkException(error.getMessage());
+          throw error.hasStandbyGroup()
+              ? new StandbyReadException(error.getMessage(), error.getStandbyGroup())
+              : new TidemarkException(error.getMessage());
     }
   }
 }

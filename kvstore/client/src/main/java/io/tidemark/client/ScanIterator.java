@@ -32,14 +32,16 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
   private int responseBytes = MIN_RESPONSE_BYTES;
   private Key firstUnreadKey = Key.MINIMUM;
 
-  ScanIterator(ClientContext context, KeyRanges ranges, long readTs) {
+  ScanIterator(ClientContext context, KeyRanges ranges, long readTs, boolean isCurrent) {
     maxRoundDuration = context.config().attemptTimeout().dividedBy(2);
     reader =
         new RangeReader(
             context,
             ranges,
             readTs,
-            request -> KvOperation.newBuilder().setScan(request.setMaxBytes(responseBytes)));
+            request ->
+                KvOperation.newBuilder()
+                    .setScan(request.setMaxBytes(responseBytes).setIsCurrent(isCurrent)));
   }
 
   @Override

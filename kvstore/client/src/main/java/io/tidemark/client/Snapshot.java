@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -7,6 +8,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.api.StateChecksum;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GetRequest;
 import io.tidemark.api.proto.KvOperation;
@@ -14,6 +16,7 @@ import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.ScanResponse;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,17 +37,31 @@ public final class Snapshot {
   private static final int MAX_CONCURRENT_GETS = 4096;
 
   private final ClientContext context;
-  private final long readTs;
+  private final ReadTimestamp timestamp;
   private final AttemptPriority priority;
 
-  Snapshot(ClientContext context, long readTs, AttemptPriority priority) {
+  /** Creates a snapshot of the current state, for which {@code currentTs} has just been issued. */
+  Snapshot(ClientContext context, long currentTs, AttemptPriority priority) {
+    this(context, new ReadTimestamp(context, currentTs, /* isExplicit= */ false), priority);
+  }
+
+  Snapshot(ClientContext context, ReadTimestamp timestamp, AttemptPriority priority) {
     this.context = context;
-    this.readTs = readTs;
+    this.timestamp = timestamp;
     this.priority = priority;
   }
 
+  /** On a standby, call this after the first read, which chooses the standby's applied time. */
   public long getTimestamp() {
-    return readTs;
+    return timestamp.fixTimestamp();
+  }
+
+  /** Throws unless a transaction may write after these reads. */
+  void checkWritable() {
+    if (timestamp.isStandbyTime()) {
+      throw new TidemarkException(
+          "the transaction has read a standby, so it cannot write; run 'tidemark standby promote' first");
+    }
   }
 
   /** Returns the value of {@code key}, or empty if the key does not exist. */
@@ -55,7 +72,11 @@ public final class Snapshot {
   /** Reads {@code keys} in parallel, and returns a new map of those that exist. */
   public Map<Key, ByteString> getAll(Collection<Key> keys) {
     keys.forEach(key -> Limits.checkKeySize(key.size()));
-    var request = KeyedRequest.createPerKey(this::buildGet);
+    return keys.isEmpty() ? new HashMap<>() : timestamp.runRead(readTs -> readValues(keys, readTs));
+  }
+
+  private Map<Key, ByteString> readValues(Collection<Key> keys, long readTs) {
+    var request = KeyedRequest.createPerKey(key -> buildGet(key, readTs));
     LockHandler lockHandler = context.lockResolver().createReadHandler(readTs, priority);
     Map<Key, ByteString> values = new HashMap<>();
     for (List<Key> batch : Lists.partition(List.copyOf(keys), MAX_CONCURRENT_GETS)) {
@@ -71,15 +92,33 @@ public final class Snapshot {
 
   /** Returns the pairs in {@code ranges} in key order. The stream reads as it is consumed. */
   public Stream<KeyValue> scan(KeyRanges ranges) {
+
+    Iterator<Iterator<KeyValue>> lazyScan =
+        Iterators.transform(
+            Iterators.singletonIterator(ranges),
+            _ -> timestamp.runRead(readTs -> startScan(ranges, readTs)));
     return StreamSupport.stream(
         Spliterators.spliteratorUnknownSize(
-            new ScanIterator(context, ranges, readTs), Spliterator.ORDERED | Spliterator.NONNULL),
+            Iterators.concat(lazyScan), Spliterator.ORDERED | Spliterator.NONNULL),
         /* parallel= */ false);
+  }
+
+  private Iterator<KeyValue> startScan(KeyRanges ranges, long readTs) {
+    var iterator = new ScanIterator(context, ranges, readTs, timestamp.isCurrent(readTs));
+    var _ = iterator.hasNext();
+    return iterator;
   }
 
   /** Returns the checksum of the pairs in {@code ranges}, which the nodes compute in parallel. */
   public StateChecksum computeChecksum(KeyRanges ranges) {
-    return sumChecksums(new RangeReader(context, ranges, readTs, Snapshot::buildChecksum));
+    return timestamp.runRead(
+        readTs ->
+            sumChecksums(
+                new RangeReader(
+                    context,
+                    ranges,
+                    readTs,
+                    request -> buildChecksum(request.setIsCurrent(timestamp.isCurrent(readTs))))));
   }
 
   /**
@@ -90,7 +129,10 @@ public final class Snapshot {
     var _ =
         sumChecksums(
             new RangeReader(
-                context, ranges, readTs, request -> buildChecksum(request.setLocksOnly(true))));
+                context,
+                ranges,
+                getTimestamp(),
+                request -> buildChecksum(request.setLocksOnly(true))));
   }
 
   private static StateChecksum sumChecksums(RangeReader reader) {
@@ -103,10 +145,14 @@ public final class Snapshot {
     return checksum;
   }
 
-  private KvOperation.Builder buildGet(Key key) {
+  private KvOperation.Builder buildGet(Key key, long readTs) {
     return priority
         .createOperation()
-        .setGet(GetRequest.newBuilder().setKey(key.toByteString()).setReadTs(readTs));
+        .setGet(
+            GetRequest.newBuilder()
+                .setKey(key.toByteString())
+                .setReadTs(readTs)
+                .setIsCurrent(timestamp.isCurrent(readTs)));
   }
 
   private static KvOperation.Builder buildChecksum(ScanRequest.Builder request) {

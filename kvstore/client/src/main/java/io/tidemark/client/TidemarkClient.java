@@ -156,7 +156,7 @@ public final class TidemarkClient implements AutoCloseable {
         .getStatus();
   }
 
-  /** Returns the current state. */
+  /** Returns the current state. That of a standby is the one at its applied time. */
   public Snapshot openSnapshot() {
     return new Snapshot(context, fetchTimestamp(), AttemptPriority.NONE);
   }
@@ -173,7 +173,10 @@ public final class TidemarkClient implements AutoCloseable {
           "timestamp %s is in the future; the cluster's time is %s"
               .formatted(Timestamps.format(timestamp), Timestamps.format(currentTs)));
     }
-    return new Snapshot(context, timestamp, AttemptPriority.NONE);
+    return new Snapshot(
+        context,
+        new ReadTimestamp(context, timestamp, /* isExplicit= */ true),
+        AttemptPriority.NONE);
   }
 
   public ClusterAdmin getAdmin() {

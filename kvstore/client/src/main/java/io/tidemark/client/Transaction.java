@@ -148,6 +148,7 @@ public final class Transaction implements AutoCloseable {
     checkActive();
     state = State.FINISHED; // Unless the prewrite succeeds.
     if (!writes.getWrittenKeys().isEmpty()) {
+      snapshot.checkWritable();
       checkContention();
       protocol = runCall(writes.getKeys(), this::prewriteKeys);
     } else if (hasRead) {

@@ -47,11 +47,21 @@ final class CommandDispatcher {
         case FINISH_MOVE -> state.outgoingMoves.finishMove(command.getFinishMove());
         case ABORT_MOVE -> state.outgoingMoves.abortMove(command.getAbortMove());
         case LIST_REGION_CLAIMS -> result.setRegionClaims(state.regionRepairs.listClaims());
-        case REPAIR_REGIONS -> state.regionRepairs.repairRegions(command.getRepairRegions());
-        case BEGIN_RESTORE -> state.restoreIngester.beginRestore(command.getBeginRestore());
+        case REPAIR_REGIONS -> {
+          state.regionRepairs.repairRegions(command.getRepairRegions());
+          state.standbyWriter.forgetRepairedRanges(command.getRepairRegions());
+        }
+        case BEGIN_RESTORE -> {
+          state.standbyWriter.checkRestore(command.getBeginRestore());
+          state.restoreIngester.beginRestore(command.getBeginRestore());
+        }
         case INGEST_FILE -> state.restoreIngester.ingestFile(command.getIngestFile(), sstFile);
-        case END_RESTORE -> state.restoreIngester.endRestore(command.getEndRestore());
+        case END_RESTORE ->
+            state.restoreIngester.endRestore(
+                state.standbyWriter.finishSeed(command.getEndRestore()));
+        case ROLE_STEP -> result.setRole(state.standbyWriter.runStep(command.getRoleStep()));
         case ROLLBACK_STEP -> {
+          state.standbyWriter.checkRollback(command.getRollbackStep());
           result.setRollback(state.rollbackWriter.runStep(command.getRollbackStep()));
           if (version.isAtLeast(ProtocolVersion.V3)) {
             result.getRollbackBuilder().setPosition(state.lineage.getPosition());

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.Mutation;
 import io.tidemark.engine.admin.RegionEditor;
 import io.tidemark.engine.admin.RestoreIngester;
 import io.tidemark.engine.admin.RollbackWriter;
+import io.tidemark.engine.admin.StandbyWriter;
 import io.tidemark.engine.changelog.Changelog;
 import io.tidemark.engine.changelog.StagedChunks;
 import io.tidemark.engine.changelog.StreamTable;
@@ -59,6 +60,7 @@ final class GroupState {
   final RestoreFences fences;
   final RestoreIngester restoreIngester;
   final RollbackWriter rollbackWriter;
+  final StandbyWriter standbyWriter;
   final GarbageCollector garbageCollector;
   final SplitKeyFinder splitKeyFinder;
   private final VersionStore versions;
@@ -110,7 +112,12 @@ final class GroupState {
             new StagedChunks(storage),
             dependencies,
             this::commitRollbackWrite);
-    garbageCollector = new GarbageCollector(storage, timestamps, regions, versions, outgoingMoves);
+    standbyWriter =
+        new StandbyWriter(
+            regions, fences, versions, locks, outgoingMoves, changelog, splitKeyFinder);
+    garbageCollector =
+        new GarbageCollector(
+            storage, timestamps, regions, fences.getRoles(), versions, outgoingMoves);
   }
 
   /** Raises the retention and garbage collection timestamps, and drops what they make obsolete. */

@@ -104,7 +104,16 @@ final class OperationEvaluator {
           operation.hasChecksum()
               ? state.reader.prepareChecksum(operation.getChecksum())
               : state.reader.prepareScan(operation.getScan());
-      return snapshot -> result.setScan(scan.readFrom(snapshot)).build();
+      long standbyTs = state.fences.getRoles().getStandbyRole().getAppliedTs();
+      return snapshot -> {
+        ScanResponse response = scan.readFrom(snapshot);
+        return result
+            .setScan(
+                standbyTs == 0
+                    ? response
+                    : response.toBuilder().setStandbyAppliedTs(standbyTs).build())
+            .build();
+      };
     } catch (OperationFailedException | InvalidInputException exception) {
       return _ -> result.setError(toError(exception)).build();
     }

@@ -44,6 +44,7 @@ class UnprotectedStorageIT {
       "--task=old",
       "--to=latest",
       "--continue-backup",
+      "--lost-cluster=" + cluster.loadConfig().clusterId(),
       "--cluster=" + target.getConfigFile()
     };
     cli.run("task", "start", "old", storage).assertSuccess();

@@ -19,6 +19,7 @@ import io.tidemark.cli.metadata.MetadataCommand;
 import io.tidemark.cli.node.NodeCommand;
 import io.tidemark.cli.region.RegionCommand;
 import io.tidemark.cli.server.ServerCommand;
+import io.tidemark.cli.standby.StandbyCommand;
 import io.tidemark.cli.task.TaskCommand;
 import io.tidemark.cli.tls.TlsCommand;
 import io.tidemark.cli.workload.WorkloadCommand;
@@ -55,6 +56,7 @@ final class TidemarkCommand {
           TaskCommand.class,
           RestoreCommand.class,
           RollbackCommand.class,
+          StandbyCommand.class,
           ExportCommand.class,
           BackupCommand.class,
           KvCommand.class,

@@ -52,6 +52,8 @@ record CheckpointDocument(
     @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable EndCause endedBy,
     @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Successor successor,
+    @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable Boolean synchronousMirror) {
 
   static final int FORMAT_VERSION = 1;
@@ -136,6 +138,7 @@ record CheckpointDocument(
         task.parent().map(ParentEntry::fromLink).orElse(null),
         task.isRebuilt(),
         checkpoint.lifecycle().endCause().orElse(null),
+        checkpoint.lifecycle().successor().orElse(null),
         isSynchronousMirror ? true : null);
   }
 
@@ -164,7 +167,11 @@ record CheckpointDocument(
             rebuilt != null ? rebuilt : clusterId.equals(TaskDescriptor.REBUILT_CLUSTER_ID));
     var lifecycle =
         new Lifecycle(
-            state, intentVersion, Optional.ofNullable(failureReason), Optional.ofNullable(endedBy));
+            state,
+            intentVersion,
+            Optional.ofNullable(failureReason),
+            Optional.ofNullable(endedBy),
+            Optional.ofNullable(successor));
     return new Checkpoint(descriptor, revision, toOwner(), lifecycle, toPublication(), toOffsets());
   }
 

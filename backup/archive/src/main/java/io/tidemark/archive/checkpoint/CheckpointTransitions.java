@@ -19,7 +19,7 @@ import java.util.Optional;
  * <p>Each write is conditional on the version that it was decided from, so the stored versions form
  * one chain of these decisions, however late a write arrives. Along that chain the epoch, the
  * published timestamp, the stream offsets and the intent version never fall, only the latest
- * claimant publishes, and nothing follows removal.
+ * claimant publishes, and only the record of a successor follows removal.
  */
 public final class CheckpointTransitions {
   private CheckpointTransitions() {}
@@ -119,6 +119,18 @@ public final class CheckpointTransitions {
             current.lifecycle().intentVersion() + 1,
             Optional.empty(),
             Optional.of(cause)));
+  }
+
+  /** Removes the incarnation if it is not removed yet, and names {@code successor}. */
+  public static Checkpoint recordSuccessor(Checkpoint current, Successor successor) {
+    Lifecycle lifecycle = current.lifecycle();
+    return current.withLifecycle(
+        new Lifecycle(
+            CheckpointState.REMOVED,
+            lifecycle.intentVersion() + 1,
+            Optional.empty(),
+            lifecycle.endCause(),
+            Optional.of(successor)));
   }
 
   /** Raises a copy of a lost checkpoint to {@code proven}, unless the copy is later. */

@@ -11,16 +11,26 @@ import java.util.Optional;
  * @param failureReason why the task failed, if it did
  * @param endCause empty unless the incarnation was removed without its owner. Releases before 0.7.0
  *     stored none.
+ * @param successor unauthenticated; empty unless another cluster has taken over the ranges
  */
 public record Lifecycle(
     CheckpointState state,
     long intentVersion,
     Optional<String> failureReason,
-    Optional<EndCause> endCause) {
+    Optional<EndCause> endCause,
+    Optional<Successor> successor) {
   static final Lifecycle INITIAL = new Lifecycle(CheckpointState.RUNNING, 0);
 
   public Lifecycle(CheckpointState state, long intentVersion, Optional<String> failureReason) {
     this(state, intentVersion, failureReason, Optional.empty());
+  }
+
+  public Lifecycle(
+      CheckpointState state,
+      long intentVersion,
+      Optional<String> failureReason,
+      Optional<EndCause> endCause) {
+    this(state, intentVersion, failureReason, endCause, Optional.empty());
   }
 
   public Lifecycle(CheckpointState state, long intentVersion) {

@@ -67,10 +67,14 @@ public final class WindowTransitions {
    * earlier times need.
    */
   public static Window raiseEarliestTs(Window window, long requestedTs) {
-    long earliestTs =
-        window.getPinsList().stream().map(Pin::getRestoredTs).reduce(requestedTs, Math::min);
+    List<Pin> pins =
+        window.getPinsList().stream().filter(pin -> !hasExpired(pin, requestedTs)).toList();
+    long earliestTs = pins.stream().map(Pin::getRestoredTs).reduce(requestedTs, Math::min);
     Window.Builder next =
-        window.toBuilder().setEarliestTs(Math.max(window.getEarliestTs(), earliestTs));
+        window.toBuilder()
+            .clearPins()
+            .addAllPins(pins)
+            .setEarliestTs(Math.max(window.getEarliestTs(), earliestTs));
     while (next.getSnapshotsCount() > 1
         && next.getSnapshots(1).getSnapshotTs() <= next.getEarliestTs()) {
       next.addRetirements(retireDirectory(next.getSnapshots(0).getManifestName()))
@@ -220,6 +224,22 @@ public final class WindowTransitions {
     }
   }
 
+  /** Returns whether {@code pin} lets a window give up the times before {@code beforeTs}. */
+  public static boolean hasExpired(Pin pin, long beforeTs) {
+    return pin.hasExpiryTs() && pin.getExpiryTs() < beforeTs;
+  }
+
+  /** As {@link #addPin}, but replaces the holder's expiring pin, and keeps its permanent ones. */
+  public static Window setStandbyPin(Window window, Pin pin) {
+    return addPin(
+        removePins(
+            window,
+            window.getPinsList().stream()
+                .filter(old -> old.getChild().equals(pin.getChild()) && old.hasExpiryTs())
+                .toList()),
+        pin);
+  }
+
   public static Window removePins(Window window, List<Pin> released) {
     return window.toBuilder()
         .clearPins()
@@ -236,7 +256,12 @@ public final class WindowTransitions {
   /** Throws {@link InvalidInputException} if one of {@code pins} is before {@code beforeTs}. */
   public static void checkUnpinned(List<Pin> pins, long beforeTs) {
     for (Pin pin : pins) {
-      if (pin.getRestoredTs() < beforeTs) {
+      if (pin.getRestoredTs() < beforeTs && !hasExpired(pin, beforeTs)) {
+        if (pin.hasExpiryTs()) {
+          throw new InvalidInputException(
+              "a standby still needs the backup from %s; let it catch up, or end it with 'tidemark standby stop'"
+                  .formatted(Timestamps.format(pin.getRestoredTs())));
+        }
         throw new InvalidInputException(
             "incarnation %s continues this backup and needs its state at %s; wait until its retention has passed its own first snapshot, or close and delete it first"
                 .formatted(pin.getChild(), Timestamps.format(pin.getRestoredTs())));

@@ -99,7 +99,13 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
   void checkAdmission(StartTaskRequest request) {
     RegistryState registry = context.getRegistry().readState();
     heapMonitor.sampleRegions();
-    heapMonitor.checkTasks(registry.registerTask(createSpec(request, chooseStartTs(request))));
+    TaskSpec spec = createSpec(request, chooseStartTs(request));
+    // A standby holds the ranges of its child until it is promoted.
+    heapMonitor.checkTasks(
+        registry
+            .findStandby()
+            .map(standby -> registry.registerContinuation(standby.id(), spec))
+            .orElseGet(() -> registry.registerTask(spec)));
     if (request.hasKeyCheckValue()) {
       new KeysetCheck(context).checkCallerKey(request);
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.coordinator.diagnosis.Lag;
 import io.tidemark.coordinator.status.StatusSample.TaskSample;
+import io.tidemark.registry.standby.StandbyStatus;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,7 +22,8 @@ record PageDocument(
     long sampleUnixMillis,
     double sampleAgeSeconds,
     @Nullable String metadataError,
-    List<TaskDocument> tasks) {
+    List<TaskDocument> tasks,
+    @Nullable StandbyStatus standby) {
 
   /** One task. It counts as stalled at a lag above {@code stallLagSeconds}. */
   record TaskDocument(
@@ -55,7 +57,8 @@ record PageDocument(
       String coordinator,
       StatusSample sample,
       List<StatusReader.Details> details,
-      StatusMonitor monitor) {
+      StatusMonitor monitor,
+      Optional<StandbyStatus> standby) {
     return new PageDocument(
         coordinator,
         sample.time().toEpochMilli(),
@@ -65,7 +68,8 @@ record PageDocument(
                 sample.tasks().stream(),
                 details.stream(),
                 (task, taskDetails) -> TaskDocument.of(task, taskDetails, monitor))
-            .toList());
+            .toList(),
+        standby.orElse(null));
   }
 
   private static @Nullable String describeFailure(Optional<Throwable> failure) {

@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.tidemark.registry.standby.StandbyStatus;
 import io.tidemark.runtime.HttpEndpoint;
 import io.tidemark.runtime.text.Json;
 import java.io.IOException;
@@ -16,12 +17,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Serves the read-only status page. The page is static, and its script renders {@code status.json}
  * as text nodes, so a key or a name is never parsed as markup.
  */
-public record StatusPage(String coordinatorName, StatusReader reader, StatusMonitor monitor)
+public record StatusPage(
+    String coordinatorName,
+    StatusReader reader,
+    StatusMonitor monitor,
+    Supplier<Optional<StandbyStatus>> standby)
     implements HttpHandler {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; frame-ancestors 'none'";
@@ -74,7 +80,8 @@ public record StatusPage(String coordinatorName, StatusReader reader, StatusMoni
     }
     try {
       List<StatusReader.Details> details = reader.readDetails(sample.get(), DETAIL_TIMEOUT);
-      var document = PageDocument.of(coordinatorName, sample.get(), details, monitor);
+      var document =
+          PageDocument.of(coordinatorName, sample.get(), details, monitor, standby.get());
       HttpEndpoint.sendResponse(
           exchange, HTTP_OK, "application/json", Json.MAPPER.writeValueAsBytes(document));
     } catch (InterruptedException e) {

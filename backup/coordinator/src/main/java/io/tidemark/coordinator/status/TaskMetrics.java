@@ -110,11 +110,11 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
     }
   }
 
-  private static String formatLabel(Enum<?> value) {
+  static String formatLabel(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private static final class Gauges {
+  static final class Gauges {
     private final Map<String, GaugeSnapshot.Builder> builders = new HashMap<>();
 
     void addPoint(String name, String help, Labels labels, double value) {

@@ -1,6 +1,6 @@
 // Polls status.json, and shows its tasks, its age and the sources that do not answer.
 
-import { createElement, renderNote, updateChildren } from "./dom.js";
+import { createElement, renderNote, renderSection, renderTable, updateChildren } from "./dom.js";
 import { formatSeconds, formatTimeOfDay } from "./format.js";
 import { compareTasks } from "./health.js";
 import { renderOverview, renderTask } from "./task.js";
@@ -35,6 +35,14 @@ function renderTasks({ metadata_error, tasks }, isStale) {
     renderOverview(sortedTasks, isStale),
     sortedTasks.map((task) => renderTask(task, isStale)),
   ];
+}
+
+function renderStandby({ state, task, storage_url, lag_seconds, delay_seconds, blockers }) {
+  const cells = [task, storage_url, state, formatSeconds(lag_seconds), formatSeconds(delay_seconds)];
+  return renderSection("Standby", [
+    renderTable(["Task", "Storage", "State", "Lag", "Delay"], [{ key: task, cells }]),
+    blockers.map(({ reason, detail }) => renderNote(`${reason}: ${detail}`)),
+  ]);
 }
 
 function updateSampleAge() {
@@ -72,7 +80,11 @@ async function refreshPage() {
   );
   const taskList = document.getElementById("tasks");
   taskList.classList.toggle("stale", isStale);
-  updateChildren(taskList, latest && renderTasks(latest.page, isStale));
+  const standby = latest?.page.standby;
+  updateChildren(taskList, [
+    standby && renderStandby(standby),
+    latest && renderTasks(latest.page, isStale),
+  ]);
   updateSampleAge();
 }
 

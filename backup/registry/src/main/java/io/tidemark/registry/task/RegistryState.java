@@ -74,6 +74,13 @@ public record RegistryState(
     return restores.stream().filter(restore -> restore.id().equals(id)).findFirst();
   }
 
+  /** Returns the reservation of the cluster's standby, until that is promoted or stopped. */
+  public Optional<RestoreReservation> findStandby() {
+    return restores.stream()
+        .filter(restore -> restore.isStandby() && restore.isActive())
+        .findFirst();
+  }
+
   /** Returns the lowest start time for which both the changelog and a snapshot are available. */
   public long getEarliestStartTs() {
     return Math.max(retentionTs, gcTs);
@@ -317,7 +324,14 @@ public record RegistryState(
                 .formatted(task.getName(), task.spec().ranges().intersect(reservation.ranges())));
       }
     }
-    checkNoRestoreAfter(reservation.ranges(), Long.MAX_VALUE);
+    if (restores.stream()
+        .noneMatch(
+            other ->
+                other.isActive()
+                    && other.isSeededBy(reservation)
+                    && countActiveRestores(other.ranges()) == 1)) {
+      checkNoRestoreAfter(reservation.ranges(), Long.MAX_VALUE);
+    }
     TaskName childName = reservation.childName();
     if (childName != null) {
       checkNoTask(childName);
@@ -325,6 +339,24 @@ public record RegistryState(
     }
     checkCapacity(reservation.ranges());
     return withEntries(tasks, Stream.concat(restores.stream(), Stream.of(reservation)).toList());
+  }
+
+  private long countActiveRestores(KeyRanges ranges) {
+    return restores.stream()
+        .filter(restore -> restore.isActive() && restore.ranges().overlaps(ranges))
+        .count();
+  }
+
+  /** Replaces the active reservation with the ID of {@code reservation}, if there is one. */
+  public RegistryState updateRestore(RestoreReservation reservation) {
+    if (findRestore(reservation.id())
+        .filter(stored -> stored.isActive() && !stored.equals(reservation))
+        .isEmpty()) {
+      return this;
+    }
+    List<RestoreReservation> others =
+        restores.stream().filter(restore -> !restore.id().equals(reservation.id())).toList();
+    return new RegistryState(version, retentionTs, gcTs, tasks, others).reserveRestore(reservation);
   }
 
   /** Ends an active restore, completed or aborted, at the cluster timestamp {@code endTs}. */
@@ -370,6 +402,11 @@ public record RegistryState(
     for (RestoreReservation restore : restores) {
       if (restore.endsAfter(startTs) && restore.ranges().overlaps(ranges)) {
         Long endTs = restore.endTs();
+        if (endTs == null && restore.isStandby()) {
+          throw new InvalidInputException(
+              "ranges %s are a standby of incarnation %s; promote or stop it first"
+                  .formatted(restore.ranges(), restore.source()));
+        }
         throw new InvalidInputException(
             endTs == null
                 ? "a restore of incarnation %s to %s is in progress in %s; finish or abort it first"

@@ -26,6 +26,9 @@ public record RestoreReservation(
     long restoredTs,
     @Nullable Long endTs,
     @Nullable TaskName childName) {
+  /** Begins the ID of a standby, which holds its ranges like a restore until it ends. */
+  public static final String STANDBY_ID_PREFIX = "standby-";
+
   public RestoreReservation(
       String id, KeyRanges ranges, IncarnationId source, long restoredTs, @Nullable Long endTs) {
     this(id, ranges, source, restoredTs, endTs, null);
@@ -38,6 +41,20 @@ public record RestoreReservation(
 
   public RestoreReservation withChildName(TaskName name) {
     return new RestoreReservation(id, ranges, source, restoredTs, endTs, name);
+  }
+
+  public boolean isStandby() {
+    return id.startsWith(STANDBY_ID_PREFIX);
+  }
+
+  /** Returns whether this is a standby, and {@code restore} is exactly its seed. */
+  boolean isSeededBy(RestoreReservation restore) {
+    return isStandby()
+        && !restore.isStandby()
+        && restore.childName == null
+        && restore.ranges.equals(ranges)
+        && restore.source.equals(source)
+        && restore.restoredTs == restoredTs;
   }
 
   public boolean isActive() {

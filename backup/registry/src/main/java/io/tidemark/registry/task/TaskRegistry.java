@@ -230,6 +230,10 @@ public final class TaskRegistry {
     return document.updateValue(state -> state.reserveRestore(reservation));
   }
 
+  public void updateRestore(RestoreReservation reservation) {
+    document.updateValue(state -> state.updateRestore(reservation));
+  }
+
   @CanIgnoreReturnValue
   public RegistryState finishRestore(String id, long endTs) {
     return document.updateValue(state -> state.finishRestore(id, endTs));

@@ -4,6 +4,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * @param retention the parent's, or null to keep everything
  * @param keysetPath null for no encryption
  */
-record Continuation(
+public record Continuation(
     IncarnationId child,
     String storageUrl,
     TaskName task,
@@ -53,7 +54,8 @@ record Continuation(
   private static final Logger logger = LoggerFactory.getLogger(Continuation.class);
 
   /** Chooses the settings of a new child of {@code parent}. */
-  static Continuation planChild(IncarnationId child, Backup parent, BackupLocation location) {
+  public static Continuation planChild(
+      IncarnationId child, Backup parent, BackupLocation location) {
     // Anyone who can write to the storage can clear the checkpoint's flag, so the keyset decides.
     Path keysetFile = location.keysetFile();
     if (keysetFile == null) {
@@ -112,12 +114,12 @@ record Continuation(
   }
 
   /** Throws if {@code task start} would refuse {@code store}. It writes only probe objects. */
-  void checkStorage(ObjectStore store) {
+  public void checkStorage(ObjectStore store) {
     ConditionalWriteProbe.checkStorage(store, new BackupLayout(task, child).getRootDirectory());
   }
 
   /** Creates the child's checkpoint object, and then pins the restored time in the parent. */
-  void pinBase(RecoveryPoint point, RestoreReservation restore, String clusterId) {
+  public void pinBase(RecoveryPoint point, RestoreReservation restore, String clusterId) {
     checkBase(point);
     Backup parent = point.backup();
     ObjectStore store = parent.store();
@@ -151,7 +153,7 @@ record Continuation(
     Pins.addPin(parent, child, restore.restoredTs());
   }
 
-  TaskSpec createSpec(KeyRanges ranges, long startTs, int nodeCount) {
+  public TaskSpec createSpec(KeyRanges ranges, long startTs, int nodeCount) {
     return new TaskSpec(
         task,
         child,
@@ -164,7 +166,18 @@ record Continuation(
         TaskSpec.DEFAULT_IDLE_FLUSH_INTERVAL);
   }
 
-  /** Closes the child of an aborted restore, which releases its pin. */
+  /** Closes the child of an aborted restore, which releases its pin. A failure is only logged. */
+  public void tryCloseChild() {
+    try {
+      closeChild();
+    } catch (TidemarkException e) {
+      logger.warn(
+          "The backup may keep a pin until you run 'tidemark backup close --incarnation {}': {}",
+          child,
+          e.getMessage());
+    }
+  }
+
   void closeChild() {
     var layout = new BackupLayout(task, child);
     try (ObjectStore store = ObjectStores.open(storageUrl)) {

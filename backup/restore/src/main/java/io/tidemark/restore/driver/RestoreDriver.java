@@ -80,6 +80,15 @@ public final class RestoreDriver implements AutoCloseable {
   @CanIgnoreReturnValue
   public RestoreResult runRestore(
       ObjectStore store, RestoreRequest request, RestoreListener listener) {
+    try {
+      return runOrResumeRestore(store, request, listener);
+    } catch (Takeover.CheckpointAdvancedException _) {
+      return runOrResumeRestore(store, request, listener);
+    }
+  }
+
+  private RestoreResult runOrResumeRestore(
+      ObjectStore store, RestoreRequest request, RestoreListener listener) {
     BackupLocation location = request.location();
     List<UnfinishedRestore> unfinished = registry.listUnfinishedRestores();
     for (UnfinishedRestore restore : unfinished) {
@@ -223,6 +232,15 @@ public final class RestoreDriver implements AutoCloseable {
 
   private UnfinishedRestore beginRestore(RecoveryPoint point, RestoreRequest request) {
     RestoreReservation reservation = planRestore(point, request);
+    if (request.takeover() != null) {
+      request
+          .takeover()
+          .recordSuccessor(
+              point,
+              request.target(),
+              reservation.deriveChildId(),
+              cluster.metadata().getClusterId());
+    }
     RestoreState state =
         RestoreState.createInitial(
             request,
@@ -284,6 +302,9 @@ public final class RestoreDriver implements AutoCloseable {
       registry.checkContinuation(restore, child);
       admissionCheck.accept(child);
       continuation.checkStorage(point.backup().store());
+      if (request.takeover() != null) {
+        request.takeover().checkParent(point.backup(), cluster.metadata().getClusterId());
+      }
     }
     return restore;
   }

@@ -190,7 +190,7 @@ final class RestoreOperation implements Operation {
     RestoreReservation reservation = restore.reservation();
     boolean lacksState = outcome != Outcome.COMMITTED && outcome != Outcome.COMMITTED_DURING_ABORT;
     if (lacksState) {
-      restore.findContinuation().ifPresent(RestoreOperation::closeChild);
+      restore.findContinuation().ifPresent(Continuation::tryCloseChild);
     }
     registry.finishRestore(id, cluster.target().fetchTimestamp());
     if (lacksState) {
@@ -237,16 +237,5 @@ final class RestoreOperation implements Operation {
 
   private boolean mayHaveLostWrites() {
     return WriteLosses.of(cluster.metadata()).mayAffect(id);
-  }
-
-  private static void closeChild(Continuation continuation) {
-    try {
-      continuation.closeChild();
-    } catch (TidemarkException e) {
-      logger.warn(
-          "The backup may keep a pin until you run 'tidemark backup close --incarnation {}': {}",
-          continuation.child(),
-          e.getMessage());
-    }
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.catalog.BackupLocation;
 import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryTarget;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What to restore.
@@ -13,9 +14,19 @@ import java.util.Optional;
  * @param ranges all keys for the task's ranges, or else ranges within those
  * @param continuesBackup whether the target then backs the ranges up as a child of the restored
  *     incarnation
+ * @param takeover makes a continued restore name itself the successor of that incarnation
  */
 public record RestoreRequest(
-    BackupLocation location, RecoveryTarget target, KeyRanges ranges, boolean continuesBackup) {
+    BackupLocation location,
+    RecoveryTarget target,
+    KeyRanges ranges,
+    boolean continuesBackup,
+    @Nullable Takeover takeover) {
+  public RestoreRequest(
+      BackupLocation location, RecoveryTarget target, KeyRanges ranges, boolean continuesBackup) {
+    this(location, target, ranges, continuesBackup, null);
+  }
+
   public RestoreRequest(BackupLocation location, RecoveryTarget target, KeyRanges ranges) {
     this(location, target, ranges, /* continuesBackup= */ false);
   }

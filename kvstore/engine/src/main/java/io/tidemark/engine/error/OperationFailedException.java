@@ -1,8 +1,10 @@
 package io.tidemark.engine.error;
 
 import io.tidemark.api.Key;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.RangeRole;
 import java.util.List;
 
 /** Refuses a key-value operation. It has no stack trace, because conflicts are frequent. */
@@ -26,6 +28,17 @@ public final class OperationFailedException extends RuntimeException {
     return new OperationFailedException(
         createError(KvError.Code.LOCKED, Key.of(first.getKey()), reason)
             .addAllLocks(locks)
+            .build());
+  }
+
+  /** Returns the failure of a read at a time that the standby with {@code role} has not applied. */
+  public static OperationFailedException ofStandbyRead(Key key, long readTs, RangeRole role) {
+    String reason =
+        "is in a standby, which is read-only and has not applied %s; see 'tidemark standby status'"
+            .formatted(Timestamps.format(readTs));
+    return new OperationFailedException(
+        createError(KvError.Code.RESTORING, key, reason)
+            .setStandbyGroup(role.getDecidingGroup())
             .build());
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.engine.move.OutgoingMoves;
 import io.tidemark.engine.mvcc.ExpiringRows;
 import io.tidemark.engine.mvcc.GroupTimestamps;
 import io.tidemark.engine.mvcc.VersionStore;
+import io.tidemark.engine.region.RangeRoles;
 import io.tidemark.engine.region.RegionTable;
 import io.tidemark.engine.storage.PreparedRead;
 import io.tidemark.engine.storage.RowIterator;
@@ -39,6 +40,7 @@ public final class GarbageCollector {
   private final Storage storage;
   private final GroupTimestamps timestamps;
   private final RegionTable regions;
+  private final RangeRoles roles;
   private final VersionStore versions;
   private final OutgoingMoves moves;
 
@@ -46,17 +48,21 @@ public final class GarbageCollector {
       Storage storage,
       GroupTimestamps timestamps,
       RegionTable regions,
+      RangeRoles roles,
       VersionStore versions,
       OutgoingMoves moves) {
     this.storage = storage;
     this.timestamps = timestamps;
     this.regions = regions;
+    this.roles = roles;
     this.versions = versions;
     this.moves = moves;
   }
 
   public PreparedRead<Garbage> prepareSearch(Table table, KeyRange searchedRows) {
     long gcTs = timestamps.getGcTs();
+    KeyRanges standbyRanges = roles.getStandbyRanges();
+    long standbyGcTs = roles.getStandbyRole().getGcTs();
     return snapshot -> {
       List<Key> rowKeys = new ArrayList<>();
       List<Key> deletedKeys = new ArrayList<>();
@@ -67,7 +73,12 @@ public final class GarbageCollector {
             return new Garbage(table, rowKeys, deletedKeys, Optional.of(remainingRows));
           }
           byte[] row = rows.getValue();
-          if (ExpiringRows.decodeExpiryTs(row) <= gcTs) {
+          long expiryTs = ExpiringRows.decodeExpiryTs(row);
+          // A standby is behind the group's clock, and keeps the history of its own time.
+          if (expiryTs <= gcTs
+              && (expiryTs <= standbyGcTs
+                  || standbyRanges.isEmpty()
+                  || !standbyRanges.contains(ExpiringRows.decodeKey(rows.getKey())))) {
             rowKeys.add(rows.getKey());
             if (table == Table.HISTORY && VersionStore.decodeHistory(row).value() == null) {
               deletedKeys.add(ExpiringRows.decodeKey(rows.getKey()));
@@ -93,7 +104,7 @@ public final class GarbageCollector {
     }
     for (Key key : garbage.deletedKeys()) {
       if (isCollectable.test(key)) {
-        versions.collectDelete(key, timestamps.getGcTs());
+        versions.collectDelete(key, Math.min(timestamps.getGcTs(), roles.getMaxGcTs(key)));
       }
     }
   }

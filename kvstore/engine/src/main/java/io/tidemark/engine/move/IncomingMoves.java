@@ -99,6 +99,7 @@ public final class IncomingMoves {
     if (page.hasHandoff()) {
       watermarks.installRegion(region, page.getHandoff());
       fences.importRestoredRanges(page.getHandoff().getRestoredRangesList());
+      fences.getRoles().importState(region.range(), page.getHandoff().getRoles());
     }
     recordProgress(page);
   }

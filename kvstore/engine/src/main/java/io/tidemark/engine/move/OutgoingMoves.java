@@ -210,6 +210,7 @@ public final class OutgoingMoves {
     Handoff.Builder handoff =
         watermarks.releaseRegion(region, releaseTs).toBuilder()
             .addAllRestoredRanges(fences.exportRestoredRanges(region.range()));
+    fences.getRoles().exportState(region.range()).ifPresent(handoff::setRoles);
     return putMove(move.setHandoff(handoff).build());
   }
 

@@ -68,6 +68,9 @@ public final class VersionReader {
   public GetResponse readValue(GetRequest request) {
     Key key = access.parseHeldKey(request.getKey());
     long readTs = request.getReadTs();
+    if (request.getIsCurrent()) {
+      access.checkCurrent(key, readTs);
+    }
     access.checkReadable(key, readTs);
     access.checkRollbacksApplied(key, readTs);
     List<LockInfo> blockingLocks = new ArrayList<>();
@@ -137,6 +140,9 @@ public final class VersionReader {
     long readTs = request.getReadTs();
     RangeScan scan =
         RangeScan.planScan(regions, KeyRanges.fromMessages(request.getRangesList()), _ -> true);
+    if (request.getIsCurrent()) {
+      scan.ranges().forEach(range -> access.checkCurrent(range, readTs));
+    }
     scan.ranges().forEach(range -> access.checkReadable(range, readTs));
     scan.ranges().forEach(range -> access.checkRollbacksApplied(range, readTs));
     List<LockInfo> blockingLocks = locks.listBlockingLocks(scan.ranges(), readTs);

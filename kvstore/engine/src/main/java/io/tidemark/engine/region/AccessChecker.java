@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.engine.error.OperationFailedException;
 import io.tidemark.engine.mvcc.GroupTimestamps;
+import java.util.List;
+import java.util.Optional;
 
 /** Decides whether a group may serve a key. A refusal is an {@link OperationFailedException}. */
 public final class AccessChecker {
@@ -41,21 +44,49 @@ public final class AccessChecker {
 
   /** Checks that the group has the versions of {@code key} from {@code timestamp} onwards. */
   public void checkReadable(Key key, long timestamp) {
-    checkNotCollected(key, timestamp);
-    if (!fences.isEmpty()) {
-      checkNotRestored(KeyRange.ofKey(key), timestamp);
+    if (fences.isEmpty()) {
+      checkNotCollected(key, timestamp);
+    } else {
+      checkReadable(KeyRange.ofKey(key), timestamp);
+    }
+  }
+
+  /** Checks that the current state of {@code key} is at this cluster's time, not a standby's. */
+  public void checkCurrent(Key key, long readTs) {
+    if (!fences.getRoles().isEmpty()) {
+      checkCurrent(KeyRange.ofKey(key), readTs);
+    }
+  }
+
+  public void checkCurrent(KeyRange range, long readTs) {
+    RangeRoles roles = fences.getRoles();
+    if (roles.getStandbyRanges().overlaps(range)) {
+      throw OperationFailedException.ofStandbyRead(
+          range.startKey(), readTs, roles.getStandbyRole());
     }
   }
 
   public void checkReadable(KeyRange range, long timestamp) {
-    checkNotCollected(range.startKey(), timestamp);
-    checkNotRestored(range, timestamp);
+    KeyRanges standbyRanges = fences.getRoles().getStandbyRanges();
+    standbyRanges.clip(range).forEach(part -> fences.getRoles().checkStandbyRead(part, timestamp));
+    for (KeyRange part :
+        standbyRanges.isEmpty() ? List.of(range) : standbyRanges.complement().clip(range)) {
+      checkNotCollected(part.startKey(), timestamp);
+      checkNotRestored(part, timestamp);
+    }
   }
 
   /**
-   * Checks that no rollback keeps the transaction with {@code startTs} from locking {@code key}.
+   * Checks that no role or rollback keeps the transaction with {@code startTs} from locking {@code
+   * key}.
    */
   public void checkLockable(Key key, long startTs) {
+    if (!fences.getRoles().isEmpty()) {
+      Optional<String> refusal = fences.getRoles().findWriteRefusal(KeyRange.ofKey(key));
+      if (refusal.isPresent()) {
+        throw new OperationFailedException(KvError.Code.RESTORING, key, refusal.get());
+      }
+    }
     RollbackFences rollbacks = fences.getRollbacks();
     if (rollbacks.isEmpty()) {
       return;

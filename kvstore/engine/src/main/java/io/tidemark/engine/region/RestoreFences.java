@@ -32,6 +32,7 @@ public final class RestoreFences {
   private final Queue<String> committedRestoreIds = EvictingQueue.create(MAX_ENDED_RESTORES);
   private final NavigableMap<Long, KeyRanges> rangesByMinReadTs = new TreeMap<>();
   private final RollbackFences rollbacks;
+  private final RangeRoles roles;
 
   public RestoreFences(GroupSnapshot snapshot) {
     rollbacks = new RollbackFences(snapshot);
@@ -44,6 +45,11 @@ public final class RestoreFences {
     endedRestoreIds.addAll(snapshot.getEndedRestoreIdsList());
     committedRestoreIds.addAll(snapshot.getCommittedRestoreIdsList());
     importRestoredRanges(snapshot.getRestoredRangesList());
+    roles = new RangeRoles(this, snapshot.getRoles());
+  }
+
+  public RangeRoles getRoles() {
+    return roles;
   }
 
   public RollbackFences getRollbacks() {
@@ -92,7 +98,7 @@ public final class RestoreFences {
 
   /** Returns whether no range is restricted, which is the normal case. */
   public boolean isEmpty() {
-    return fencesByRestoreId.isEmpty() && rangesByMinReadTs.isEmpty();
+    return fencesByRestoreId.isEmpty() && rangesByMinReadTs.isEmpty() && roles.isEmpty();
   }
 
   public boolean isFenced(KeyRange range) {
@@ -161,6 +167,7 @@ public final class RestoreFences {
                 .addAllRanges(fence.fenced().toMessages())
                 .addAllReservedRanges(fence.reserved().toMessages()));
     snapshot.addAllRollbacks(rollbacks.listRollbacks());
+    roles.exportState(KeyRange.ALL).ifPresent(snapshot::setRoles);
     snapshot.addAllEndedRestoreIds(endedRestoreIds);
     snapshot.addAllCommittedRestoreIds(committedRestoreIds);
     snapshot.addAllRestoredRanges(exportRestoredRanges(KeyRange.ALL));

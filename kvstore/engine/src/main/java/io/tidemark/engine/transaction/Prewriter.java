@@ -138,8 +138,8 @@ public final class Prewriter {
   private Lock createLock(Prewrite prewrite, Key key, @Nullable ByteString value, LockMode mode) {
     PrewriteRequest request = prewrite.request();
     long startTs = request.getStartTs();
-    access.checkReadable(key, startTs);
     access.checkLockable(key, startTs);
+    access.checkReadable(key, startTs);
     VersionStore.LatestRow row = versions.readLatestRow(key);
     long latestTs = row.getCommitTs();
     if (latestTs > startTs && !canOverwrite(prewrite, key, mode)) {

@@ -3,6 +3,8 @@ package io.tidemark.node.group;
 import com.google.common.base.Ticker;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.replication.NotLeaderException;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,8 @@ public final class HostedGroups {
   private final Map<GroupId, String> failures = new ConcurrentHashMap<>();
   private final DiskHealth diskHealth = new DiskHealth(Ticker.systemTicker());
   private final List<Runnable> leadershipListeners = new CopyOnWriteArrayList<>();
+  private volatile Function<PrewriteRequest, Optional<KvError>> prewriteCheck =
+      _ -> Optional.empty();
   private volatile int maxUsedGroupId;
   private volatile List<GroupId> fencedGroups = List.of();
   private volatile Optional<String> readOnlyReason = Optional.empty();
@@ -42,6 +47,15 @@ public final class HostedGroups {
     HostedGroup group = getGroup(id);
     group.checkLeader();
     return group;
+  }
+
+  /** Sets a check, which must not block, that precedes every prewrite on this node. */
+  public void setPrewriteCheck(Function<PrewriteRequest, Optional<KvError>> check) {
+    prewriteCheck = check;
+  }
+
+  public Optional<KvError> checkPrewrite(PrewriteRequest prewrite) {
+    return prewriteCheck.apply(prewrite);
   }
 
   public List<HostedGroup> listGroups() {

@@ -83,6 +83,11 @@ final class OperationDispatcher implements AutoCloseable {
         continue;
       }
       checkWritable(operation)
+          .or(
+              () ->
+                  operation.hasPrewrite()
+                      ? groups.checkPrewrite(operation.getPrewrite())
+                      : Optional.empty())
           .or(() -> reservations.checkPrewrite(group, operation))
           .or(
               () ->

@@ -13,6 +13,7 @@ import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.window.IncarnationTerminator;
+import io.tidemark.catalog.window.Succession;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.coordinator.client.ClusterLiveness;
 import io.tidemark.runtime.concurrent.RetryPolicy;
@@ -112,10 +113,8 @@ final class BackupCloseCommand extends BaseCommand {
           "incarnation %s belongs to cluster '%s'; pass --cluster FILE to ask that cluster, or --lost-cluster %s if it is lost"
               .formatted(task.incarnation(), task.clusterId(), task.clusterId()));
     }
-    if (lostClusterId != null && !task.isRebuilt() && !lostClusterId.equals(task.clusterId())) {
-      throw new InvalidInputException(
-          "--lost-cluster names cluster '%s', but incarnation %s belongs to cluster '%s'"
-              .formatted(lostClusterId, task.incarnation(), task.clusterId()));
+    if (lostClusterId != null) {
+      Succession.checkLostCluster(task, lostClusterId);
     }
   }
 

@@ -19,6 +19,7 @@ import io.tidemark.restore.batch.BatchRestore;
 import io.tidemark.restore.driver.RestoreDriver;
 import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.driver.RestoreResult;
+import io.tidemark.restore.driver.Takeover;
 import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -132,6 +133,20 @@ public final class RestoreCommand extends BaseCommand {
   private boolean continuesBackup;
 
   @Option(
+      names = "--lost-cluster",
+      paramLabel = "ID",
+      description =
+          "With --continue-backup, state that the source, which has this ID, is lost. If it returns, it refuses writes. Required unless the incarnation has been removed or closed.")
+  private @Nullable String lostClusterId;
+
+  @Option(
+      names = "--replace-successor",
+      paramLabel = "ID",
+      description =
+          "With --continue-backup, state that the incarnation's earlier successor is lost. If it is not, both clusters are writable.")
+  private @Nullable String replacedSuccessor;
+
+  @Option(
       names = "--abort",
       description = "Erase the task's unfinished restore and release its ranges.")
   private boolean abort;
@@ -140,6 +155,9 @@ public final class RestoreCommand extends BaseCommand {
   protected void execute() {
     if (abort && dryRun) {
       throw createUsageError("--abort and --dry-run are mutually exclusive");
+    }
+    if (!continuesBackup && (lostClusterId != null || replacedSuccessor != null)) {
+      throw createUsageError("--lost-cluster and --replace-successor need --continue-backup");
     }
     if (continuesBackup && addedPrefix != null) {
       throw createUsageError("--add-prefix and --continue-backup are mutually exclusive");
@@ -185,7 +203,8 @@ public final class RestoreCommand extends BaseCommand {
     }
   }
 
-  private static void checkAdmission(ClusterConfig config, TaskSpec child) {
+  /** Throws if the coordinators of {@code config} cannot run {@code child}. */
+  public static void checkAdmission(ClusterConfig config, TaskSpec child) {
     TaskOptions options =
         TaskOptions.of(child.name(), child.storageUrl()).withRanges(child.ranges());
     try (var client = TaskAdminClient.connect(config)) {
@@ -366,7 +385,8 @@ public final class RestoreCommand extends BaseCommand {
               backupOptions.selectLocation(store, recoveryTarget.findTimestamp()),
               recoveryTarget,
               ranges,
-              continuesBackup);
+              continuesBackup,
+              continuesBackup ? new Takeover(lostClusterId, replacedSuccessor) : null);
       RestoreResult restored =
           dryRun
               ? driver.runDryRun(store, request, progress)

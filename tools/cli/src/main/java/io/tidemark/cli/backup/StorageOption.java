@@ -39,7 +39,7 @@ public class StorageOption {
     return asOfTs.map(this::formatUrlAsOf).orElse(storageUrl);
   }
 
-  final boolean hasAsOfTime() {
+  public final boolean hasAsOfTime() {
     return asOfTs.isPresent();
   }
 
@@ -66,6 +66,11 @@ public class StorageOption {
 
   /** Writes an audit entry if the credentials allow it, whatever {@code --as-of} says. */
   final void recordCommand(BackupLayout layout, String command, String outcome) {
+    recordCommand(storageUrl, layout, command, outcome);
+  }
+
+  public static void recordCommand(
+      String storageUrl, BackupLayout layout, String command, String outcome) {
     try (ObjectStore store = ObjectStores.open(storageUrl)) {
       new AuditLog(store, layout).recordLocalCommand(command, outcome);
     } catch (TidemarkException e) {

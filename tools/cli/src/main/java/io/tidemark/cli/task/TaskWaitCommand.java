@@ -3,12 +3,12 @@ package io.tidemark.cli.task;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.cli.option.TimestampConverter;
+import io.tidemark.cli.option.UntilConverter;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** {@code task wait}. */
@@ -43,15 +43,5 @@ final class TaskWaitCommand extends NamedTaskCommand {
     printResult(
         new Result(name.value(), checkpointTs),
         "Task %s is restorable up to %s.".formatted(name, Timestamps.format(checkpointTs)));
-  }
-
-  /** Converts {@code now} to empty, because only the cluster knows its current time. */
-  static final class UntilConverter implements ITypeConverter<OptionalLong> {
-    @Override
-    public OptionalLong convert(String text) {
-      return text.equals("now")
-          ? OptionalLong.empty()
-          : OptionalLong.of(new TimestampConverter().convert(text));
-    }
   }
 }

@@ -1,0 +1,112 @@
+package io.tidemark.catalog.window;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.FinalCheckpoint;
+import io.tidemark.archive.checkpoint.Successor;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.catalog.BackupCatalog;
+import io.tidemark.storage.ObjectStore;
+import java.util.Base64;
+import java.util.Optional;
+
+/**
+ * Reads and writes the successor record of one incarnation. The record stops the writes of the
+ * source, so with a keyset only one that the keyset authenticates counts.
+ */
+public record Succession(ObjectStore store, BackupLayout layout, Encryption encryption) {
+  /** Throws {@link InvalidInputException} unless the operator has named the task's cluster. */
+  public static void checkLostCluster(TaskDescriptor task, String lostClusterId) {
+    if (!task.isRebuilt() && !lostClusterId.equals(task.clusterId())) {
+      throw new InvalidInputException(
+          "--lost-cluster names cluster '%s', but incarnation %s belongs to cluster '%s'"
+              .formatted(lostClusterId, task.incarnation(), task.clusterId()));
+    }
+  }
+
+  public Optional<Successor> readSuccessor() {
+    return findSuccessor(new BackupCatalog(store).readCheckpoint(layout));
+  }
+
+  public Optional<Successor> findSuccessor(Checkpoint checkpoint) {
+    return checkpoint.lifecycle().successor().filter(this::isAuthentic);
+  }
+
+  /** Throws {@link InvalidInputException} if {@link #tryRecordSuccessor} would refuse now. */
+  public void checkSuccessor(String clusterId, Optional<String> replacedId) {
+    Optional<Successor> other =
+        readSuccessor().filter(successor -> !isReplaceable(successor, clusterId, replacedId));
+    if (other.isPresent()) {
+      throw new InvalidInputException(
+          "cluster '%s' is already the successor of incarnation %s, and continues it as incarnation %s. If that cluster is lost, use that incarnation, or add --replace-successor %3$s"
+              .formatted(other.get().clusterId(), layout.incarnation(), other.get().id()));
+    }
+  }
+
+  /**
+   * Ends the incarnation, also an ended one, in favor of {@code child} in {@code clusterId}.
+   *
+   * @return the final checkpoint, or empty if it names a successor other than {@code replacedId}
+   */
+  public Optional<Checkpoint> tryRecordSuccessor(
+      IncarnationId child, String clusterId, Optional<String> replacedId) {
+    String tag =
+        encryption.isEnabled()
+            ? Base64.getEncoder()
+                .encodeToString(encryption.encrypt(new byte[0], encodeClaim(child, clusterId)))
+            : "";
+    var successor = new Successor(child.value(), clusterId, tag);
+    Checkpoint stored =
+        new CheckpointStore(store, layout)
+            .updateCheckpoint(
+                current ->
+                    findSuccessor(current)
+                            .filter(
+                                other ->
+                                    other.child().equals(child)
+                                        || !isReplaceable(other, clusterId, replacedId))
+                            .isPresent()
+                        ? current
+                        : CheckpointTransitions.recordSuccessor(current, successor));
+    new FinalCheckpoint(store, layout).createCopy(stored);
+    return findSuccessor(stored).filter(found -> found.child().equals(child)).map(_ -> stored);
+  }
+
+  /** A cluster runs one task of a name, so it may replace the record of its own aborted attempt. */
+  private static boolean isReplaceable(
+      Successor successor, String clusterId, Optional<String> replacedId) {
+    return successor.clusterId().equals(clusterId)
+        || replacedId
+            .filter(id -> id.equals(successor.id()) || id.equals(successor.clusterId()))
+            .isPresent();
+  }
+
+  private boolean isAuthentic(Successor successor) {
+    if (!encryption.isEnabled()) {
+      return true;
+    }
+    try {
+      return encryption
+          .findKeyset()
+          .orElseThrow()
+          .tryDecrypt(
+              Base64.getDecoder().decode(successor.tag()),
+              encodeClaim(successor.child(), successor.clusterId()))
+          .isPresent();
+    } catch (IllegalArgumentException _) {
+      return false; // The tag is not base64.
+    }
+  }
+
+  private byte[] encodeClaim(IncarnationId child, String clusterId) {
+    return String.join("\0", "successor", layout.incarnation().value(), child.value(), clusterId)
+        .getBytes(UTF_8);
+  }
+}

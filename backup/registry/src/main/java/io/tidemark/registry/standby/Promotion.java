@@ -1,0 +1,156 @@
+package io.tidemark.registry.standby;
+
+import com.google.common.collect.ImmutableSet;
+import io.tidemark.api.InvalidInputException;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One decision to promote a standby, and its progress. It chooses each step, and has no I/O. Any
+ * number of processes may run the steps, and stop at any point.
+ *
+ * @param id also that of the source's fence
+ * @param nextStep no earlier step has to run again
+ * @param drainedTs above every commit of a fenced source; 0 before {@code DRAIN}
+ * @param promotedTs 0 until it is known
+ * @param finalTs the highest final checkpoint, which the target's timestamps must exceed
+ */
+public record Promotion(
+    String id, Request request, Step nextStep, long drainedTs, long promotedTs, long finalTs) {
+  public enum Mode {
+    /** The source is fenced first, so no acknowledged write is lost. */
+    PLANNED,
+    LOST_CLUSTER,
+    /** The source and its backup go on untouched. */
+    DETACH
+  }
+
+  /**
+   * What the operator has asked for.
+   *
+   * @param requestedTs the time of {@code --to}, or 0
+   * @param sourceConfigPath the source's configuration file in mode {@code PLANNED}
+   * @param storageUrls where the successor is recorded, in order. The standby's own is the last.
+   * @param replacedSuccessor the successor that the operator has stated to be lost
+   */
+  public record Request(
+      Mode mode,
+      long requestedTs,
+      @Nullable String sourceConfigPath,
+      List<String> storageUrls,
+      @Nullable String replacedSuccessor) {}
+
+  /** In order. */
+  public enum Step {
+    /** Pins the applied time without expiry. */
+    PIN(Mode.PLANNED, Mode.LOST_CLUSTER),
+    /** Lets the standby reach the checkpoint, while the source still takes writes. */
+    CATCH_UP(Mode.PLANNED),
+    /** Fences the source, and ends its transactions. */
+    DRAIN(Mode.PLANNED),
+    /** Waits until every storage has the source's last commit. */
+    AWAIT_CHECKPOINTS(Mode.PLANNED),
+    /** Makes the fence final, unless an abort has removed it. */
+    FINALIZE_FENCE(Mode.PLANNED),
+    /** Ends the source's incarnation, which fixes the final checkpoint. */
+    RECORD_SUCCESSOR(Mode.PLANNED, Mode.LOST_CLUSTER),
+    /** Creates the child incarnation, and pins its base. */
+    CREATE_CHILD(Mode.PLANNED, Mode.LOST_CLUSTER),
+    /** Waits until every range is at the promoted time. */
+    AWAIT_APPLY(Mode.values()),
+    /** Registers the child, and makes the ranges writable. */
+    COMMIT(Mode.values());
+
+    private final ImmutableSet<Mode> modes;
+
+    Step(Mode... modes) {
+      this.modes = ImmutableSet.copyOf(modes);
+    }
+  }
+
+  public Step selectStep() {
+    return EnumSet.range(nextStep, Step.COMMIT).stream()
+        .filter(step -> step.modes.contains(request.mode()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public boolean continuesBackup() {
+    return request.mode() != Mode.DETACH;
+  }
+
+  /** Returns the latest time that the standby may be assigned. */
+  public long getLimitTs() {
+    return promotedTs == 0 ? Long.MAX_VALUE : promotedTs;
+  }
+
+  /** Records that {@code step} has run. A repetition changes nothing. */
+  public Promotion completeStep(Step step) {
+    return step != selectStep()
+        ? this
+        : new Promotion(
+            id,
+            request,
+            EnumSet.range(step, Step.COMMIT).stream().skip(1).findFirst().orElse(step),
+            drainedTs,
+            promotedTs,
+            finalTs);
+  }
+
+  public Promotion completeDrain(long newDrainedTs) {
+    return selectStep() != Step.DRAIN
+        ? this
+        : new Promotion(id, request, nextStep, newDrainedTs, promotedTs, finalTs)
+            .completeStep(Step.DRAIN);
+  }
+
+  /** {@code finalTimestamps} are in the order of the request's storage URLs. */
+  public Promotion completeRecord(List<Long> finalTimestamps) {
+    return selectStep() != Step.RECORD_SUCCESSOR
+        ? this
+        : new Promotion(
+                id,
+                request,
+                nextStep,
+                drainedTs,
+                promotedTs == 0 ? finalTimestamps.getLast() : promotedTs,
+                Collections.max(finalTimestamps))
+            .completeStep(Step.RECORD_SUCCESSOR);
+  }
+
+  /** Returns this promotion as a later command with {@code resumed} continues it. */
+  Promotion resumeWith(Request resumed) {
+    boolean isSourceLost = request.mode() == Mode.PLANNED && resumed.mode() == Mode.LOST_CLUSTER;
+    if ((resumed.mode() != request.mode() && !isSourceLost)
+        || (resumed.requestedTs() != 0 && resumed.requestedTs() != request.requestedTs())) {
+      throw new InvalidInputException(
+          "promotion %s has begun with %s; run that command again to resume it"
+              .formatted(id, formatOptions()));
+    }
+    return new Promotion(
+        id,
+        new Request(
+            resumed.mode(),
+            request.requestedTs(),
+            resumed.sourceConfigPath(),
+            isSourceLost ? resumed.storageUrls() : request.storageUrls(),
+            resumed.replacedSuccessor() != null
+                ? resumed.replacedSuccessor()
+                : request.replacedSuccessor()),
+        nextStep,
+        drainedTs,
+        promotedTs,
+        finalTs);
+  }
+
+  public String formatOptions() {
+    return switch (request.mode()) {
+          case PLANNED -> "--source-cluster";
+          case LOST_CLUSTER -> "--lost-cluster";
+          case DETACH -> "--detach";
+        }
+        + (request.requestedTs() == 0 ? "" : " --to " + request.requestedTs());
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.restore.standby;
+
+import io.tidemark.api.restore.StandbyStore;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.election.Candidate;
+import io.tidemark.metadata.election.ElectionListener;
+import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.registry.standby.StandbyRegistry;
+import io.tidemark.registry.task.TaskRegistry;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.concurrent.PeriodicTask;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a node a candidate to read the backup while its cluster has a standby. The election only
+ * avoids duplicate work: the writes of a deposed reader are harmless.
+ */
+public final class StandbyService implements AutoCloseable {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  private final ServerContext context;
+  private final MetadataClient metadata;
+  private final Supplier<StandbyStore> targetOpener;
+  private final BooleanSupplier isEligible;
+  private final PeriodicTask candidacyTask;
+  private @Nullable Candidate candidate;
+
+  /** {@code isEligible} selects a few nodes, so that the election does not grow with a cluster. */
+  public StandbyService(
+      ServerContext context,
+      MetadataClient metadata,
+      Supplier<StandbyStore> targetOpener,
+      BooleanSupplier isEligible) {
+    this.context = context;
+    this.metadata = metadata;
+    this.targetOpener = targetOpener;
+    this.isEligible = isEligible;
+    candidacyTask = PeriodicTask.start("standby-candidacy", CHECK_INTERVAL, this::updateCandidacy);
+    TaskRegistry.of(metadata).addListener(candidacyTask::requestRun);
+  }
+
+  private void updateCandidacy() {
+    boolean hasStandby = TaskRegistry.of(metadata).getCachedState().findStandby().isPresent();
+    if (!hasStandby || !isEligible.getAsBoolean()) {
+      leaveElection();
+    } else if (candidate == null) {
+      candidate =
+          metadata.joinElection(
+              context,
+              MemberRole.NODE,
+              metadata.getElection(StandbyRegistry.ELECTION_NAME),
+              new TermListener());
+    }
+  }
+
+  private void leaveElection() {
+    if (candidate != null) {
+      candidate.close();
+      candidate = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    candidacyTask.close();
+    leaveElection();
+  }
+
+  private final class TermListener implements ElectionListener {
+    private Runnable termCloser = () -> {};
+
+    @Override
+    public void startTerm(Term term) {
+      StandbyStore target = targetOpener.get();
+      var work = new StandbyTerm(context, metadata, target, term);
+      termCloser =
+          () -> {
+            work.close();
+            target.close();
+          };
+    }
+
+    @Override
+    public void endTerm(Term term) {
+      termCloser.run();
+      termCloser = () -> {};
+    }
+  }
+}

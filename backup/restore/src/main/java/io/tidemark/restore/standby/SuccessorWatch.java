@@ -1,0 +1,204 @@
+package io.tidemark.restore.standby;
+
+import com.google.common.base.Stopwatch;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.restore.StandbyStore;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Successor;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.catalog.window.Succession;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskIntent;
+import io.tidemark.registry.task.TaskRecord;
+import io.tidemark.registry.task.TaskRegistry;
+import io.tidemark.registry.task.TaskSpec;
+import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.storage.ObjectStores;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks for a successor in the storage of each of a cluster's tasks, also a failed one, and fences
+ * the task's ranges if it finds one. Every node looks once before it takes writes. Afterward only a
+ * few look, and they replicate the fence. Thread-safe.
+ */
+public final class SuccessorWatch implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(SuccessorWatch.class);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Storage that does not answer delays the first writes of a restarted node for this long. */
+  private static final Duration FIRST_CHECK_TIMEOUT = Duration.ofSeconds(5);
+
+  private final TaskRegistry registry;
+  private final Supplier<StandbyStore> storeOpener;
+  private final BooleanSupplier isPoller;
+  private final Stopwatch sinceStart = Stopwatch.createStarted();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Map<IncarnationId, TaskCheck> checksByIncarnation = new ConcurrentHashMap<>();
+  private final Queue<StandbyStore.Fence> fences = new ConcurrentLinkedQueue<>();
+  private final PeriodicTask pollTask;
+
+  /** The checks of the tasks that the cluster had at this node's start. */
+  private final List<TaskCheck> firstChecks;
+
+  private volatile boolean hasStarted;
+
+  public SuccessorWatch(
+      MetadataClient metadata, Supplier<StandbyStore> storeOpener, BooleanSupplier isPoller) {
+    this.registry = TaskRegistry.of(metadata);
+    this.storeOpener = storeOpener;
+    this.isPoller = isPoller;
+    firstChecks = updateChecks(registry.readState());
+    firstChecks.forEach(TaskCheck::startCheck);
+    pollTask = PeriodicTask.start("successor-watch", POLL_INTERVAL, this::pollTasks);
+  }
+
+  /** Returns whether this node has looked for successors, or has timed out. Does no I/O. */
+  public boolean hasFinishedFirstCheck() {
+    if (!hasStarted
+        && (firstChecks.stream().allMatch(check -> check.hasRun)
+            || sinceStart.elapsed().compareTo(FIRST_CHECK_TIMEOUT) > 0)) {
+      hasStarted = true;
+    }
+    return hasStarted;
+  }
+
+  /**
+   * Returns the fences that this node has found for its tasks, which the groups may lack. Does no
+   * I/O.
+   */
+  public Collection<StandbyStore.Fence> getFences() {
+    return fences;
+  }
+
+  private void pollTasks() {
+    List<TaskCheck> checks = updateChecks(registry.getCachedState());
+    if (isPoller.getAsBoolean()) {
+      checks.forEach(TaskCheck::startCheck);
+    }
+  }
+
+  private List<TaskCheck> updateChecks(RegistryState state) {
+    checksByIncarnation
+        .values()
+        .removeIf(
+            check ->
+                state
+                        .findTask(check.spec.incarnation())
+                        .filter(task -> task.intent() != TaskIntent.REMOVE)
+                        .isEmpty()
+                    && check.tryClose());
+    for (TaskRecord task : state.tasks()) {
+      if (task.intent() != TaskIntent.REMOVE) {
+        checksByIncarnation.computeIfAbsent(task.getIncarnation(), _ -> new TaskCheck(task.spec()));
+      }
+    }
+    return List.copyOf(checksByIncarnation.values());
+  }
+
+  @Override
+  public void close() {
+    pollTask.close();
+    executor.shutdownNow();
+    checksByIncarnation.values().removeIf(TaskCheck::tryClose);
+  }
+
+  /** Each task has its own thread, so that one's storage does not delay another's. */
+  private final class TaskCheck {
+    final TaskSpec spec;
+    final Semaphore idlePermit = new Semaphore(1);
+    volatile boolean hasRun;
+    volatile StandbyStore.@Nullable Fence fence;
+    private @Nullable Succession succession;
+    private boolean isReplicated;
+
+    TaskCheck(TaskSpec spec) {
+      this.spec = spec;
+    }
+
+    void startCheck() {
+      if (idlePermit.tryAcquire()) {
+        executor.execute(
+            () -> {
+              try {
+                runCheck();
+              } catch (RuntimeException e) {
+                // The task's status already reports a fault of its storage.
+                logger.debug("Cannot look for a successor of task {}", spec.name(), e);
+                closeStorage();
+              } finally {
+                hasRun = true;
+                idlePermit.release();
+              }
+            });
+      }
+    }
+
+    private void runCheck() {
+      if (fence == null) {
+        openSuccession().readSuccessor().ifPresent(this::addFence);
+        hasRun = true;
+      }
+      StandbyStore.Fence found = fence;
+      if (found != null && !isReplicated && isPoller.getAsBoolean()) {
+        try (StandbyStore store = storeOpener.get()) {
+          isReplicated = store.tryFinalizeFence(found);
+        }
+      }
+    }
+
+    private Succession openSuccession() {
+      if (succession == null) {
+        Encryption encryption = Encryption.load(spec.findKeysetFile().orElse(null));
+        succession =
+            new Succession(
+                ObjectStores.open(spec.storageUrl()),
+                new BackupLayout(spec.name(), spec.incarnation()),
+                encryption);
+      }
+      return succession;
+    }
+
+    private void addFence(Successor successor) {
+      var found =
+          new StandbyStore.Fence(
+              "successor-of-" + spec.incarnation(),
+              spec.ranges(),
+              "the backup of task '%s' names cluster '%s' as this cluster's successor, after the promotion of a standby or a continued restore"
+                  .formatted(spec.name(), successor.clusterId()));
+      logger.warn("Ranges {} are read-only: {}", spec.ranges(), found.reason());
+      fences.add(found);
+      fence = found;
+    }
+
+    boolean tryClose() {
+      boolean isIdle = idlePermit.tryAcquire();
+      if (isIdle) {
+        closeStorage();
+        fences.remove(fence);
+      }
+      return isIdle;
+    }
+
+    private void closeStorage() {
+      if (succession != null) {
+        succession.store().close();
+        succession = null;
+      }
+    }
+  }
+}

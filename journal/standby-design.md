@@ -1,0 +1,57 @@
+# A standby whose safety is in its groups
+
+## Problem
+
+A lost site meant a full restore, projected at 16 minutes for 40 TB. In a trial of that recovery the old site also restarted and took
+writes. A standby must apply the backup continuously, serve exact reads, and be promoted in seconds, while its own regions move and its servers fail.
+
+## Where the applied time lives
+
+| Option | Why not, or why |
+|---|---|
+| One time for each group, as first sketched | A region can move in the middle of a period, from a group that lacks the period to one that has it. The group's time is then wrong for that region, unless moves wait for periods. |
+| The time only in ZooKeeper | A group that loses entries in a forced removal, or metadata from an old disk, gives a wrong read that nothing detects. |
+| **A written time for each range, in the group, carried by a move** | Chosen. A group refuses a read past it and a period that leaves a gap, so neither depends on the reader, the election or the metadata. A group that has lost entries is simply written again. |
+
+With that, the reader needs no fencing. Two readers of one history write the versions of each key in the same order, and a record at or below the written time is dropped.
+Dropping matters: `putVersion` alone would let a late put revive a key whose delete has been collected.
+
+The metadata keeps only the assigned time, before each period is sent. That is what lets `--to` and `--detach` choose a time that no group has passed.
+
+## How a client learns the time
+
+| Option | Cost |
+|---|---|
+| Placement returns it with each timestamp | No extra request, but a standby of some ranges would make reads of all other ranges stale |
+| Each group answers with the time that it knows | One retry, but two groups differ during a period, so consecutive reads could go back in time |
+| **The refusal names the lowest group, and the client asks it** | Chosen. Two more round trips for the first read of a snapshot, only on a standby. |
+
+Its cost is that `Snapshot.getTimestamp()` before the first read fixes the current time, and the read is then refused. A wrong label would be worse.
+
+## Garbage collection
+
+A delayed standby is seeded at a time that the target's garbage collection timestamp passed long ago, and that timestamp never falls. Holding it in the registry, as tasks do,
+therefore cannot work. The standby's ranges have their own limit instead, one history window behind the applied time.
+
+## One reader
+
+The sketch had four to eight readers and a sequencer, with each group's leader collecting from every reader. One process that reads, proves and pushes is far less mechanism:
+no exchange, no reassignment, and one timeout. The groups, which do most of the work, still apply in parallel. The measurements below give the reader's share.
+
+The merge of sorted blocks yields the newest version of a key first, and a replica needs the oldest first. Reversing each key's versions would need all of them in memory, so the reader
+inverts the timestamps before the merge.
+
+A period bypasses the changelog, since no task may cover a standby. The exception is a region that is being copied for a move, whose recent writes travel through the changelog.
+
+## The seed and the promotion
+
+The seed is an ordinary restore, run by the elected node. The groups know the standby before it begins, so its commit marks the ranges as written instead of opening them to clients.
+The end reuses `OperationMachine`: a promotion is that operation's commit, and `standby stop` its abort. The steps before the commit are a list in one record, which
+`PromotionSimulationTest` runs with a crash after every call.
+
+A fence of the source uses the same replicated role as the standby. A restarted node also refuses writes from memory until it has read its tasks' checkpoints, because the fence can be replicated only
+once a group has a leader, and by then that leader serves.
+
+## Not built
+
+A group cannot undo a period. If the bucket is lost and the reader dies in the middle of the same period, the standby serves its applied time but cannot be promoted.

@@ -1,0 +1,238 @@
+package io.tidemark.backupadapter.standby;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.Change;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.ChangeMessage;
+import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.RangeRole;
+import io.tidemark.api.proto.RangeRole.Phase;
+import io.tidemark.api.proto.RoleProgress;
+import io.tidemark.api.proto.RoleStep;
+import io.tidemark.api.proto.StandbyWrite;
+import io.tidemark.api.restore.StandbyStore;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import io.tidemark.runtime.concurrent.RetryPolicy;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** A Tidemark cluster as a standby, or as a source that one succeeds. */
+public final class ClusterStandbyStore implements StandbyStore {
+  /** One entry delays the group's reads for as long as it takes to apply. */
+  private static final int MAX_ENTRY_BYTES = 512 << 10;
+
+  private static final int CONCURRENT_ROLLBACKS = 64;
+
+  /** How long a fence lets the transactions that hold locks finish by themselves. */
+  private static final Duration LOCK_GRACE_PERIOD = Duration.ofMillis(500);
+
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final TidemarkClient client;
+  private final RoleCaller caller;
+  private final Duration historyWindow;
+
+  public ClusterStandbyStore(ClusterConfig config, MetadataClient metadata, ChannelPool channels) {
+    client = TidemarkClient.connect(config, channels);
+    caller = new RoleCaller(client, config, metadata, channels);
+    historyWindow = config.store().historyWindow();
+  }
+
+  @Override
+  public long fetchTimestamp() {
+    return client.fetchTimestamp();
+  }
+
+  @Override
+  public void beginStandby(Standby standby) {
+    caller.broadcastRole(createRole(standby, Phase.STANDBY).build());
+  }
+
+  @Override
+  public WrittenTimes readWrittenTimes(Standby standby) {
+    List<RoleProgress> results = inspectRanges(standby.ranges());
+    return new WrittenTimes(
+        results.stream().mapToLong(RoleProgress::getMinWrittenTs).min().orElseThrow(),
+        results.stream().mapToLong(RoleProgress::getMaxWrittenTs).max().orElseThrow());
+  }
+
+  private List<RoleProgress> inspectRanges(KeyRanges ranges) {
+    return caller.runSteps(ranges, _ -> List.of(RoleStep.newBuilder().setInspect(true).build()));
+  }
+
+  @Override
+  public void writeChanges(Standby standby, Batch batch) {
+    RangeRole role = createUpdate(standby, batch.afterTs()).build();
+    List<Key> keys = Lists.transform(batch.changes(), Change::key);
+    caller.runSteps(
+        batch.ranges(),
+        ranges -> {
+          List<RoleStep> steps = new ArrayList<>();
+          var write =
+              StandbyWrite.newBuilder().setAfterTs(batch.afterTs()).setUntilTs(batch.afterTs());
+          int byteCount = 0;
+          for (KeyRange range : ranges) {
+            for (Change change :
+                batch
+                    .changes()
+                    .subList(findIndex(keys, range.startKey()), findIndex(keys, range.endKey()))) {
+              if (byteCount >= MAX_ENTRY_BYTES) {
+                steps.add(RoleStep.newBuilder().setRole(role).setWrite(write).build());
+                write.clearChanges();
+                byteCount = 0;
+              }
+              ChangeMessage message = change.toMessage();
+              write.addChanges(message);
+              byteCount += message.getSerializedSize();
+            }
+          }
+          write.setUntilTs(batch.untilTs());
+          steps.add(RoleStep.newBuilder().setRole(role).setWrite(write).build());
+          return steps;
+        });
+  }
+
+  /** Returns the index of the first of the sorted {@code keys} that is at least {@code bound}. */
+  private static int findIndex(List<Key> keys, Key bound) {
+    return -Collections.binarySearch(keys, bound, (key, _) -> key.compareTo(bound) < 0 ? -1 : 1)
+        - 1;
+  }
+
+  @Override
+  public void publishAppliedTs(Standby standby, long appliedTs) {
+    caller.mergeRole(
+        caller.getDecidingGroup(),
+        createUpdate(standby, appliedTs).setAppliedTs(appliedTs).build());
+  }
+
+  /** It names the whole role, because a group that has lost its entries has none. */
+  private RangeRole.Builder createUpdate(Standby standby, long appliedTs) {
+    return createRole(standby, Phase.STANDBY).setGcTs(Timestamps.minus(appliedTs, historyWindow));
+  }
+
+  @Override
+  public List<GroupState> readGroupStates(Standby standby) {
+    return caller.broadcastRole(RangeRole.newBuilder().setId(standby.id()).build()).stream()
+        .map(
+            role ->
+                switch (role.getPhase()) {
+                  case STANDBY, STOPPING -> GroupState.READ_ONLY;
+                  case PROMOTED -> GroupState.PROMOTED;
+                  default -> GroupState.ABSENT;
+                })
+        .toList();
+  }
+
+  @Override
+  public void proposePromotion(Standby standby, long promotedTs) {
+    caller.mergeRole(caller.getDecidingGroup(), createPromotedRole(standby, promotedTs));
+  }
+
+  @Override
+  public void finishPromotion(Standby standby, long promotedTs) {
+    caller.broadcastRole(createPromotedRole(standby, promotedTs));
+  }
+
+  private RangeRole createPromotedRole(Standby standby, long promotedTs) {
+    return createUpdate(standby, promotedTs)
+        .setPhase(Phase.PROMOTED)
+        .setEndTs(fetchTimestamp())
+        .build();
+  }
+
+  @Override
+  public void proposeStop(Standby standby) {
+    caller.mergeRole(caller.getDecidingGroup(), createRole(standby, Phase.STOPPING).build());
+  }
+
+  @Override
+  public void finishStop(Standby standby, Runnable endSeed) {
+    RangeRole stopping = createRole(standby, Phase.STOPPING).build();
+    if (caller.mergeRole(caller.getDecidingGroup(), stopping).getPhase() == Phase.PROMOTED) {
+      return;
+    }
+    caller.broadcastRole(stopping);
+    endSeed.run();
+    caller.runSteps(
+        standby.ranges(),
+        _ -> List.of(RoleStep.newBuilder().setRole(stopping).setErase(true).build()));
+    caller.broadcastRole(createRole(standby, Phase.STOPPED).build());
+  }
+
+  private RangeRole.Builder createRole(Standby standby, Phase phase) {
+    return RangeRole.newBuilder()
+        .setId(standby.id())
+        .setPhase(phase)
+        .addAllRanges(standby.ranges().toMessages())
+        .setSeedTs(standby.seedTs())
+        .setDecidingGroup(caller.getDecidingGroup().value());
+  }
+
+  @Override
+  public OptionalLong drainWrites(Fence fence) {
+    if (caller.broadcastRole(createRole(fence, Phase.FENCED)).stream()
+        .anyMatch(role -> role.getPhase() == Phase.UNFENCED)) {
+      return OptionalLong.empty();
+    }
+    Supplier<List<LockInfo>> lockReader =
+        () ->
+            inspectRanges(fence.ranges()).stream()
+                .flatMap(progress -> progress.getLocksList().stream())
+                .toList();
+    List<LockInfo> locks =
+        RetryPolicy.forPolling(LOCK_GRACE_PERIOD, LOCK_POLL_INTERVAL)
+            .pollUntil(lockReader, List::isEmpty);
+    for (; !locks.isEmpty(); locks = lockReader.get()) {
+      ConcurrentCalls.runAll(locks, CONCURRENT_ROLLBACKS, this::endTransaction);
+      client.openSnapshot().resolveLocks(fence.ranges());
+    }
+    return OptionalLong.of(fetchTimestamp());
+  }
+
+  private void endTransaction(LockInfo lock) {
+    var _ = client.getLockResolver().rollBackTransaction(lock, caller.createDeadline());
+  }
+
+  @Override
+  public boolean tryFinalizeFence(Fence fence) {
+    return tryEndFence(fence, Phase.SUPERSEDED);
+  }
+
+  @Override
+  public boolean tryRemoveFence(Fence fence) {
+    return tryEndFence(fence, Phase.UNFENCED);
+  }
+
+  /** Gives every group the end that the deciding group has kept. */
+  private boolean tryEndFence(Fence fence, Phase proposed) {
+    Phase decided =
+        caller.mergeRole(caller.getDecidingGroup(), createRole(fence, proposed)).getPhase();
+    caller.broadcastRole(createRole(fence, decided));
+    return decided == proposed;
+  }
+
+  private static RangeRole createRole(Fence fence, Phase phase) {
+    return RangeRole.newBuilder()
+        .setId(fence.id())
+        .setPhase(phase)
+        .addAllRanges(fence.ranges().toMessages())
+        .setReason(fence.reason())
+        .build();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,186 @@
+package io.tidemark.backupadapter.standby;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Route;
+import io.tidemark.api.proto.GroupRoleGrpc;
+import io.tidemark.api.proto.RangeRole;
+import io.tidemark.api.proto.RoleProgress;
+import io.tidemark.api.proto.RoleStep;
+import io.tidemark.api.proto.RoleStepRequest;
+import io.tidemark.api.proto.RoleStepResponse;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.routing.LeaderCaller;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.RetryLoop;
+import io.tidemark.runtime.concurrent.RetryPolicy;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Sends the steps of a role to every group, or to those that hold some ranges. Thread-safe. */
+final class RoleCaller {
+  private static final int CONCURRENT_CALLS = 64;
+
+  private final TidemarkClient client;
+  private final LeaderCaller caller;
+  private final Document<GroupTable> groupTable;
+  private final Duration timeout;
+  private final Supplier<GroupId> decidingGroup = Suppliers.memoize(() -> listGroups().getFirst());
+
+  /** The last known group of each range. A group that refuses its ranges loses its entries. */
+  private final RangeMap<Key, GroupId> routes = TreeRangeMap.create();
+
+  RoleCaller(
+      TidemarkClient client, ClusterConfig config, MetadataClient metadata, ChannelPool channels) {
+    this.client = client;
+    caller = new LeaderCaller(client.getRouteCache(), channels);
+    groupTable = StoreMetadata.of(metadata).getGroupTable();
+    timeout = config.client().operationTimeout();
+  }
+
+  Deadline createDeadline() {
+    return Deadlines.createDeadline(timeout);
+  }
+
+  /** Returns the lowest group, which decides between the ends of a role. */
+  GroupId getDecidingGroup() {
+    return decidingGroup.get();
+  }
+
+  private List<GroupId> listGroups() {
+    return groupTable.readValue().groups().stream().map(GroupAssignment::group).sorted().toList();
+  }
+
+  /** Merges {@code role} in {@code group}, and returns the result. */
+  @CanIgnoreReturnValue
+  RangeRole mergeRole(GroupId group, RangeRole role) {
+    return tryRunStep(group, RoleStep.newBuilder().setRole(role)).orElseThrow().getRole();
+  }
+
+  /** Merges {@code role} in every group. One created afterward gets it with its first region. */
+  @CanIgnoreReturnValue
+  List<RangeRole> broadcastRole(RangeRole role) {
+    Set<GroupId> reachedGroups = new HashSet<>();
+    List<RangeRole> results = new ArrayList<>();
+    while (true) {
+      List<GroupId> groups =
+          listGroups().stream().filter(group -> !reachedGroups.contains(group)).toList();
+      if (groups.isEmpty()) {
+        return results;
+      }
+      results.addAll(ConcurrentCalls.mapAll(groups, CONCURRENT_CALLS, it -> mergeRole(it, role)));
+      reachedGroups.addAll(groups);
+    }
+  }
+
+  /**
+   * Runs steps until each key of {@code ranges} has had all of them in one group that held it.
+   *
+   * @param createSteps returns the steps for the ranges of one group, which run in order
+   * @return the progress after the last step of each group
+   */
+  @CanIgnoreReturnValue
+  List<RoleProgress> runSteps(KeyRanges ranges, Function<KeyRanges, List<RoleStep>> createSteps) {
+    Queue<RoleProgress> results = new ConcurrentLinkedQueue<>();
+    RetryLoop backoff = null;
+    for (KeyRanges remaining = ranges; ; ) {
+      Queue<KeyRange> refusedRanges = new ConcurrentLinkedQueue<>();
+      ConcurrentCalls.runAll(
+          locateRanges(remaining).entrySet(),
+          CONCURRENT_CALLS,
+          entry -> {
+            var heldRanges = new KeyRanges(entry.getValue());
+            tryRunSteps(entry.getKey(), heldRanges, createSteps.apply(heldRanges))
+                .ifPresentOrElse(results::add, () -> refusedRanges.addAll(heldRanges.ranges()));
+          });
+      if (refusedRanges.isEmpty()) {
+        return List.copyOf(results);
+      }
+      remaining = new KeyRanges(List.copyOf(refusedRanges));
+      forgetRoutes(remaining);
+      backoff = requireNonNullElse(backoff, RetryPolicy.ROUTING.startLoop(createDeadline()));
+      backoff.awaitRetry("no group holds range " + remaining.ranges().getFirst());
+    }
+  }
+
+  private Optional<RoleProgress> tryRunSteps(
+      GroupId group, KeyRanges ranges, List<RoleStep> steps) {
+    Optional<RoleProgress> progress = Optional.empty();
+    for (RoleStep step : steps) {
+      progress = tryRunStep(group, step.toBuilder().addAllRanges(ranges.toMessages()));
+      if (progress.isEmpty()) {
+        break;
+      }
+    }
+    return progress;
+  }
+
+  private Optional<RoleProgress> tryRunStep(GroupId group, RoleStep.Builder step) {
+    var request = RoleStepRequest.newBuilder().setGroup(group.value()).setStep(step).build();
+    RoleStepResponse response =
+        caller
+            .callLeader(
+                group,
+                createDeadline(),
+                GroupRoleGrpc::newBlockingStub,
+                stub -> stub.runStep(request),
+                RoleStepResponse::getRedirect)
+            .response();
+    return response.hasRedirect() ? Optional.empty() : Optional.of(response.getProgress());
+  }
+
+  private synchronized Map<GroupId, List<KeyRange>> locateRanges(KeyRanges ranges) {
+    List<Route> located = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      routes
+          .subRangeMap(toInterval(range))
+          .asMapOfRanges()
+          .forEach(
+              (part, group) ->
+                  located.add(
+                      new Route(new KeyRange(part.lowerEndpoint(), part.upperEndpoint()), group)));
+    }
+    KeyRanges unknown = ranges.subtract(new KeyRanges(Lists.transform(located, Route::range)));
+    for (Route route : client.getRouteCache().locateRanges(unknown, createDeadline())) {
+      routes.putCoalescing(toInterval(route.range()), route.group());
+      located.add(route);
+    }
+    return Route.groupRanges(located);
+  }
+
+  private synchronized void forgetRoutes(KeyRanges ranges) {
+    ranges.forEach(range -> routes.remove(toInterval(range)));
+  }
+
+  private static Range<Key> toInterval(KeyRange range) {
+    return Range.closedOpen(range.startKey(), range.endKey());
+  }
+}

@@ -1,0 +1,213 @@
+package io.tidemark.engine.admin;
+
+import com.google.common.collect.Iterables;
+import io.tidemark.api.Change;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.Mutation;
+import io.tidemark.api.proto.RangeRole;
+import io.tidemark.api.proto.RangeRole.Phase;
+import io.tidemark.api.proto.RoleProgress;
+import io.tidemark.api.proto.RoleStep;
+import io.tidemark.api.proto.RollbackStep;
+import io.tidemark.api.proto.StandbyWrite;
+import io.tidemark.engine.changelog.Changelog;
+import io.tidemark.engine.maintenance.SplitKeyFinder;
+import io.tidemark.engine.move.OutgoingMoves;
+import io.tidemark.engine.mvcc.VersionStore;
+import io.tidemark.engine.proto.BeginRestore;
+import io.tidemark.engine.proto.EndRestore;
+import io.tidemark.engine.proto.RepairRegions;
+import io.tidemark.engine.region.AccessChecker;
+import io.tidemark.engine.region.RangeRoles;
+import io.tidemark.engine.region.RegionTable;
+import io.tidemark.engine.region.RestoreFences;
+import io.tidemark.engine.transaction.LockTable;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+
+/**
+ * Runs the steps of {@link RangeRoles}. It stores a source's writes with their commit timestamps.
+ *
+ * <p>Each sender writes the versions of a key in commit order, from a time that the range has
+ * reached. So repeated, late and concurrent writes of one history leave the same rows.
+ */
+public final class StandbyWriter {
+  private static final int MAX_REPORTED_LOCKS = 256;
+
+  private final RegionTable regions;
+  private final RestoreFences fences;
+  private final RangeRoles roles;
+  private final VersionStore versions;
+  private final LockTable locks;
+  private final OutgoingMoves moves;
+  private final Changelog changelog;
+  private final SplitKeyFinder splitKeyFinder;
+
+  public StandbyWriter(
+      RegionTable regions,
+      RestoreFences fences,
+      VersionStore versions,
+      LockTable locks,
+      OutgoingMoves moves,
+      Changelog changelog,
+      SplitKeyFinder splitKeyFinder) {
+    this.regions = regions;
+    this.fences = fences;
+    this.roles = fences.getRoles();
+    this.versions = versions;
+    this.locks = locks;
+    this.moves = moves;
+    this.changelog = changelog;
+    this.splitKeyFinder = splitKeyFinder;
+  }
+
+  public RoleProgress runStep(RoleStep step) {
+    KeyRanges ranges = KeyRanges.fromMessages(step.getRangesList());
+    ranges.forEach(regions::checkHeld);
+    roles.mergeRole(step.getRole());
+    RangeRole role = roles.getRole(step.getRole().getId());
+    var progress = RoleProgress.newBuilder().setRole(role.toBuilder().clearRanges());
+    switch (step.getActionCase()) {
+      case WRITE -> writeChanges(role, ranges, step.getWrite());
+      case ERASE -> eraseRanges(role, ranges);
+      case INSPECT -> inspectRanges(ranges, progress);
+      case ACTION_NOT_SET -> {}
+    }
+    return progress.build();
+  }
+
+  /** Rejects a restore into ranges with a role, unless it fills those of a seeding standby. */
+  public void checkRestore(BeginRestore command) {
+    if (roles.isEmpty()) {
+      return;
+    }
+    for (var message : Iterables.concat(command.getRangesList(), command.getReservedRangesList())) {
+      KeyRange range = KeyRange.fromMessage(message);
+      boolean isSeed =
+          roles.getStandbyRole().getPhase() == Phase.STANDBY
+              && roles.getStandbyRanges().encloses(range)
+              && roles.listWrittenRanges(range).isEmpty();
+      if (!isSeed) {
+        checkWritable(range);
+      }
+    }
+  }
+
+  /** Rejects a new rollback of ranges with a role. */
+  public void checkRollback(RollbackStep step) {
+    KeyRanges.fromMessages(step.getFence().getRangesList()).forEach(this::checkWritable);
+  }
+
+  private void checkWritable(KeyRange range) {
+    Optional<String> refusal = roles.findWriteRefusal(range);
+    if (refusal.isPresent()) {
+      throw new InvalidInputException("range %s %s".formatted(range, refusal.get()));
+    }
+  }
+
+  /**
+   * Marks the ranges that a committing seed has filled, and returns the command to run. The history
+   * of a seed begins at its own time, and not at this cluster's.
+   */
+  public EndRestore finishSeed(EndRestore command) {
+    KeyRanges ranges = fences.findFence(command.getRestoreId()).orElse(KeyRanges.of());
+    if (!command.hasEndTs() || !roles.getStandbyRanges().overlaps(ranges)) {
+      return command;
+    }
+    long seedTs = roles.getStandbyRole().getSeedTs();
+    ranges.forEach(range -> roles.setWrittenTs(range, seedTs));
+    return command.toBuilder().setEndTs(seedTs).build();
+  }
+
+  /** Forgets the written times of the ranges that a repair has erased or created empty. */
+  public void forgetRepairedRanges(RepairRegions command) {
+    Iterables.concat(command.getStaleRangesList(), command.getMissingRangesList())
+        .forEach(range -> roles.clearWrittenTs(KeyRange.fromMessage(range)));
+  }
+
+  private void writeChanges(RangeRole role, KeyRanges ranges, StandbyWrite write) {
+    checkPhase(role, Phase.STANDBY);
+    AccessChecker.checkTimestamp("after_ts", write.getAfterTs());
+    for (KeyRange range : ranges) {
+      long writtenTs = roles.summarizeWrittenTs(range).getMin();
+      if (writtenTs < write.getAfterTs()) {
+        throw new InvalidInputException(
+            "range %s has the standby's writes only up to %d; expected after_ts=%d"
+                .formatted(range, writtenTs, write.getAfterTs()));
+      }
+    }
+    List<Change> changes = write.getChangesList().stream().map(Change::fromMessage).toList();
+    for (Change change : changes) {
+      Limits.checkKeySize(change.key().size());
+      if (!ranges.contains(change.key())) {
+        throw new InvalidInputException("key '%s' is outside the step".formatted(change.key()));
+      }
+    }
+    KeyRanges movingRanges = moves.getMovingRanges();
+    for (Change change : changes) {
+      // A repetition could revive a key whose delete has been collected.
+      if (change.commitTs() > roles.getWrittenTs(change.key())) {
+        writeChange(change, movingRanges.contains(change.key()));
+      }
+    }
+    ranges.forEach(range -> roles.raiseWrittenTs(range, write.getUntilTs()));
+  }
+
+  /** No task reads these ranges, so the changelog only serves a move that has copied their rows. */
+  private void writeChange(Change change, boolean isMoving) {
+    Key key = change.key();
+    long commitTs = change.commitTs();
+    versions.putVersion(key, versions.readLatestRow(key), commitTs, commitTs, change.value());
+    splitKeyFinder.recordWrite(key, change.getLogicalBytes());
+    if (isMoving) {
+      var mutation = Mutation.newBuilder().setKey(key.toByteString());
+      if (change.value() != null) {
+        mutation.setValue(change.value());
+      }
+      changelog.appendRollbackRecord(mutation.build(), commitTs);
+    }
+  }
+
+  /** Ranges that the seed has not filled can have the writes of a client, and stay. */
+  private void eraseRanges(RangeRole role, KeyRanges ranges) {
+    if (role.getPhase() == Phase.STOPPED) {
+      return;
+    }
+    checkPhase(role, Phase.STOPPING);
+    ranges.forEach(moves::checkNotMoving);
+    for (KeyRange range : ranges) {
+      versions.eraseRanges(roles.listWrittenRanges(range));
+      roles.clearWrittenTs(range);
+    }
+  }
+
+  private void inspectRanges(KeyRanges ranges, RoleProgress.Builder progress) {
+    var written = new LongSummaryStatistics();
+    for (KeyRange range : ranges) {
+      if (fences.getRollbacks().isFenced(range)) {
+        throw new InvalidInputException(
+            "range %s is being rolled back; finish or abort that first".formatted(range));
+      }
+      written.combine(roles.summarizeWrittenTs(range));
+    }
+    progress
+        .setMinWrittenTs(written.getMin())
+        .setMaxWrittenTs(written.getMax())
+        .addAllLocks(
+            Iterables.limit(
+                locks.listBlockingLocks(ranges.ranges(), Long.MAX_VALUE), MAX_REPORTED_LOCKS));
+  }
+
+  private static void checkPhase(RangeRole role, Phase expected) {
+    if (role.getPhase() != expected) {
+      throw new InvalidInputException(
+          "standby %s has phase %s; expected %s"
+              .formatted(role.getId(), role.getPhase(), expected));
+    }
+  }
+}

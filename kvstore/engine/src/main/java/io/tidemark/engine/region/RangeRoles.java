@@ -1,0 +1,252 @@
+package io.tidemark.engine.region;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import com.google.common.primitives.Longs;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.RangeRole;
+import io.tidemark.api.proto.RangeRole.Phase;
+import io.tidemark.api.proto.RangeRoleState;
+import io.tidemark.engine.error.OperationFailedException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The ranges that are a standby or a fenced source, and the time up to which each range of the
+ * standby has the source's writes. That time moves with its region, so a read is exact whatever the
+ * other groups and the metadata have.
+ */
+public final class RangeRoles {
+  /** How many ended roles are remembered, so that a late command cannot begin one again. */
+  private static final int MAX_ENDED_ROLES = 64;
+
+  /** A role that has not ended, with its parsed ranges. */
+  private record ActiveRole(RangeRole role, KeyRanges ranges) {
+    boolean isStandby() {
+      return role.getPhase() == Phase.STANDBY || role.getPhase() == Phase.STOPPING;
+    }
+  }
+
+  private final RestoreFences fences;
+  private final Map<String, ActiveRole> activeRolesById = new TreeMap<>();
+  private final SequencedMap<String, RangeRole> endedRolesById = new LinkedHashMap<>();
+
+  /** An entry for a range that the group does not hold is obsolete. An install replaces it. */
+  private final RangeMap<Key, Long> writtenTimestamps = TreeRangeMap.create();
+
+  RangeRoles(RestoreFences fences, RangeRoleState state) {
+    this.fences = fences;
+    state.getRolesList().forEach(this::putRole);
+    putWrittenRanges(state);
+  }
+
+  /** Returns whether no range is restricted, which is the normal case. */
+  public boolean isEmpty() {
+    return activeRolesById.isEmpty();
+  }
+
+  /** Returns the role with {@code id}, whose phase is {@code ABSENT} if the group has none. */
+  public RangeRole getRole(String id) {
+    ActiveRole active = activeRolesById.get(id);
+    return active != null
+        ? active.role()
+        : endedRolesById.getOrDefault(id, RangeRole.getDefaultInstance());
+  }
+
+  /** Takes over whatever in {@code update} is later than the group's role. */
+  public void mergeRole(RangeRole update) {
+    RangeRole current = getRole(update.getId());
+    if (canAdvance(current.getPhase(), update.getPhase())) {
+      if (update.getPhase() == Phase.PROMOTED) {
+        KeyRanges ranges = KeyRanges.fromMessages(update.getRangesList());
+        long gcTs = Longs.max(current.getGcTs(), update.getGcTs(), update.getSeedTs());
+        fences.raiseMinReadTs(ranges, gcTs);
+        fences.getRollbacks().raiseMinStartTs(ranges, update.getEndTs());
+      }
+      putRole(update);
+      if (findStandby().isEmpty()) {
+        writtenTimestamps.clear();
+      }
+    } else if (current.getPhase() == Phase.STANDBY && update.getPhase() == Phase.STANDBY) {
+      putRole(
+          current.toBuilder()
+              .setAppliedTs(Math.max(current.getAppliedTs(), update.getAppliedTs()))
+              .setGcTs(Math.max(current.getGcTs(), update.getGcTs()))
+              .build());
+    }
+  }
+
+  private static boolean canAdvance(Phase current, Phase next) {
+    return switch (current) {
+      case ABSENT -> next != Phase.ABSENT && next != Phase.UNRECOGNIZED;
+      case STANDBY -> next == Phase.STOPPING || next == Phase.STOPPED || next == Phase.PROMOTED;
+      case STOPPING -> next == Phase.STOPPED;
+      case FENCED -> next == Phase.SUPERSEDED || next == Phase.UNFENCED;
+      case STOPPED, PROMOTED, SUPERSEDED, UNFENCED, UNRECOGNIZED -> false;
+    };
+  }
+
+  private void putRole(RangeRole role) {
+    if (Set.of(Phase.STOPPED, Phase.PROMOTED, Phase.UNFENCED).contains(role.getPhase())) {
+      activeRolesById.remove(role.getId());
+      endedRolesById.put(role.getId(), role);
+      if (endedRolesById.size() > MAX_ENDED_ROLES) {
+        endedRolesById.pollFirstEntry();
+      }
+    } else {
+      activeRolesById.put(
+          role.getId(), new ActiveRole(role, KeyRanges.fromMessages(role.getRangesList())));
+    }
+  }
+
+  private Optional<ActiveRole> findStandby() {
+    return activeRolesById.values().stream().filter(ActiveRole::isStandby).findFirst();
+  }
+
+  /** Returns the standby's role, whose phase is {@code ABSENT} if the group has none. */
+  public RangeRole getStandbyRole() {
+    return findStandby().map(ActiveRole::role).orElse(RangeRole.getDefaultInstance());
+  }
+
+  public KeyRanges getStandbyRanges() {
+    return findStandby().map(ActiveRole::ranges).orElse(KeyRanges.of());
+  }
+
+  /** Returns the end of a sentence about a key of {@code range}, if clients cannot write it. */
+  public Optional<String> findWriteRefusal(KeyRange range) {
+    return activeRolesById.values().stream()
+        .filter(active -> active.ranges().overlaps(range))
+        .map(
+            active ->
+                active.isStandby()
+                    ? "is in a standby, which is read-only until 'tidemark standby promote'"
+                    : "is read-only: " + active.role().getReason())
+        .findFirst();
+  }
+
+  /** Checks a read of {@code range}, which is within the standby's ranges. */
+  void checkStandbyRead(KeyRange range, long readTs) {
+    RangeRole role = getStandbyRole();
+    if (role.getPhase() == Phase.STOPPING) {
+      throw new OperationFailedException(
+          KvError.Code.RESTORING, range.startKey(), "is in a standby that is being stopped");
+    }
+    if (readTs > summarizeWrittenTs(range).getMin()) {
+      throw OperationFailedException.ofStandbyRead(range.startKey(), readTs, role);
+    }
+    long earliestTs = Math.max(role.getSeedTs(), role.getGcTs());
+    if (readTs < earliestTs) {
+      throw new OperationFailedException(
+          KvError.Code.TIMESTAMP_TOO_OLD,
+          range.startKey(),
+          "has no history at %s: that of the standby begins at %s"
+              .formatted(Timestamps.format(readTs), Timestamps.format(earliestTs)));
+    }
+  }
+
+  /** Returns the latest time up to which a delete of {@code key} may be collected. */
+  public long getMaxGcTs(Key key) {
+    return !isEmpty() && getStandbyRanges().contains(key)
+        ? Math.min(getStandbyRole().getGcTs(), getWrittenTs(key))
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns 0 if the standby has no data at {@code key}. */
+  public long getWrittenTs(Key key) {
+    return requireNonNullElse(writtenTimestamps.get(key), 0L);
+  }
+
+  /** Summarizes the times of the parts of {@code range}. A part without data counts as 0. */
+  public LongSummaryStatistics summarizeWrittenTs(KeyRange range) {
+    var statistics = new LongSummaryStatistics();
+    Key coveredUpTo = range.startKey();
+    for (var entry : getEntries(range).entrySet()) {
+      if (!entry.getKey().lowerEndpoint().equals(coveredUpTo)) {
+        statistics.accept(0);
+      }
+      statistics.accept(entry.getValue());
+      coveredUpTo = entry.getKey().upperEndpoint();
+    }
+    if (!coveredUpTo.equals(range.endKey())) {
+      statistics.accept(0);
+    }
+    return statistics;
+  }
+
+  /** Returns the parts of {@code range} that have data of the standby. */
+  public List<KeyRange> listWrittenRanges(KeyRange range) {
+    return getEntries(range).keySet().stream().map(RangeRoles::toKeyRange).toList();
+  }
+
+  public void setWrittenTs(KeyRange range, long writtenTs) {
+    writtenTimestamps.putCoalescing(toInterval(range), writtenTs);
+  }
+
+  /** Raises the time of each part of {@code range} that has data. */
+  public void raiseWrittenTs(KeyRange range, long writtenTs) {
+    getEntries(range).entrySet().stream()
+        .filter(entry -> entry.getValue() < writtenTs)
+        .map(entry -> toKeyRange(entry.getKey()))
+        .toList()
+        .forEach(part -> setWrittenTs(part, writtenTs));
+  }
+
+  public void clearWrittenTs(KeyRange range) {
+    writtenTimestamps.remove(toInterval(range));
+  }
+
+  /** Returns every role, and the written times within {@code range}, unless there is no role. */
+  public Optional<RangeRoleState> exportState(KeyRange range) {
+    var state = RangeRoleState.newBuilder().addAllRoles(endedRolesById.values());
+    activeRolesById.values().forEach(active -> state.addRoles(active.role()));
+    getEntries(range)
+        .forEach(
+            (part, writtenTs) ->
+                state
+                    .addWrittenRangesBuilder()
+                    .setRange(toKeyRange(part).toMessage())
+                    .setWrittenTs(writtenTs));
+    return state.getRolesCount() == 0 ? Optional.empty() : Optional.of(state.build());
+  }
+
+  /** Takes over the state with which {@code range} left its previous group. */
+  public void importState(KeyRange range, RangeRoleState state) {
+    state.getRolesList().forEach(this::mergeRole);
+    clearWrittenTs(range);
+    String standbyId = getStandbyRole().getId();
+    if (state.getRolesList().stream().anyMatch(role -> role.getId().equals(standbyId))) {
+      putWrittenRanges(state);
+    }
+  }
+
+  private void putWrittenRanges(RangeRoleState state) {
+    state
+        .getWrittenRangesList()
+        .forEach(part -> setWrittenTs(KeyRange.fromMessage(part.getRange()), part.getWrittenTs()));
+  }
+
+  private Map<Range<Key>, Long> getEntries(KeyRange range) {
+    return writtenTimestamps.subRangeMap(toInterval(range)).asMapOfRanges();
+  }
+
+  private static Range<Key> toInterval(KeyRange range) {
+    return Range.closedOpen(range.startKey(), range.endKey());
+  }
+
+  private static KeyRange toKeyRange(Range<Key> interval) {
+    return new KeyRange(interval.lowerEndpoint(), interval.upperEndpoint());
+  }
+}

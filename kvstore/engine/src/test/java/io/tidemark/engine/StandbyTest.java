@@ -1,0 +1,206 @@
+package io.tidemark.engine;
+
+import static io.tidemark.engine.TestCommands.createBeginMove;
+import static io.tidemark.engine.TestCommands.createCommit;
+import static io.tidemark.engine.TestCommands.createFinishMove;
+import static io.tidemark.engine.TestCommands.createPrewrite;
+import static io.tidemark.engine.TestCommands.createRange;
+import static io.tidemark.engine.TestCommands.createRelease;
+import static io.tidemark.engine.TestCommands.createRetention;
+import static io.tidemark.engine.TestCommands.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.RangeRole;
+import io.tidemark.api.proto.RangeRole.Phase;
+import io.tidemark.api.proto.RoleStep;
+import io.tidemark.api.proto.StandbyWrite;
+import io.tidemark.engine.proto.BeginRestore;
+import io.tidemark.engine.proto.Command;
+import io.tidemark.engine.proto.EndRestore;
+import io.tidemark.engine.proto.OutgoingMove;
+import io.tidemark.engine.proto.Rejection;
+import io.tidemark.engine.storage.Table;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StandbyTest extends GroupTestBase {
+  private static final KeyRange RANGE = createRange("", "m");
+  private static final long SEED_TS = 10;
+
+  private TestGroup group;
+  private TestGroup other;
+
+  @BeforeEach
+  void seedStandby() throws IOException {
+    group = openGroup(1, RANGE, createRange("m", ""));
+    other = openGroup(2);
+    group.applyCommands(createStep(createRole(Phase.STANDBY)).build());
+    assertThat(group.readValue("a", SEED_TS)).isEqualTo("RESTORING");
+    group.applyCommands(
+        createBeginRestore("seed"),
+        Command.newBuilder()
+            .setEndRestore(EndRestore.newBuilder().setRestoreId("seed").setEndTs(1000))
+            .build());
+  }
+
+  @Test
+  void readsOnlyTheWrittenTimesAndRefusesWrites() throws IOException {
+    group.applyCommands(createWrite(10, 20, "a=1@12", "a@15", "a=2@18"));
+    group.applyCommands(createWrite(20, 20, "b=1@22"));
+
+    for (TestGroup replica : List.of(group, copyReplica(group))) {
+      assertThat(Stream.of(9, 10, 12, 15, 20, 22).map(readTs -> replica.readValue("a", readTs)))
+          .containsExactly("TIMESTAMP_TOO_OLD", null, "1", null, "2", "RESTORING");
+      assertThat(replica.tryCommand(createPrewrite(20, "a", "a=3")).getKv().getError().getMessage())
+          .contains("standby");
+      replica.assertRejection(createBeginRestore("other"), Rejection.Reason.INVALID_ARGUMENT);
+      replica.commitWrite("x=1", 2000);
+    }
+  }
+
+  @Test
+  void refusesAPeriodThatLeavesAGap() {
+    group.assertRejection(createWrite(11, 20, "a=1@12"), Rejection.Reason.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void keepsItsOwnHistoryBelowTheGarbageCollectionTimestampOfTheGroup() {
+    group.applyCommands(createWrite(10, 20, "a=1@12", "a=2@18"), createRetention(5000, 0));
+    group.machine().collectGarbage();
+    assertThat(group.readValue("a", 12)).isEqualTo("1");
+
+    group.applyCommands(createStep(createRole(Phase.STANDBY).setGcTs(19)).build());
+    group.machine().collectGarbage();
+    assertThat(group.readValue("a", 12)).isEqualTo("TIMESTAMP_TOO_OLD");
+    assertThat(countRows(group, Table.HISTORY)).isZero();
+  }
+
+  @Test
+  void lateWriteDoesNotReviveACollectedDelete() {
+    group.applyCommands(
+        createWrite(10, 20, "a=1@12", "a@15"),
+        createRetention(5000, 0),
+        createStep(createRole(Phase.STANDBY).setGcTs(20)).build());
+    group.machine().collectGarbage();
+    assertThat(countRows(group, Table.LATEST)).isZero();
+
+    group.applyCommands(createWrite(10, 13, "a=1@12"));
+
+    assertThat(group.readValue("a", 20)).isNull();
+  }
+
+  @Test
+  void moveCarriesTheRoleTheWrittenTimeAndTheWritesAfterThePrecopy() {
+    group.applyCommands(createWrite(10, 20, "a=1@12"));
+    OutgoingMove move = group.applyCommands(createBeginMove("a", 2)).getMove();
+    other.applyCommands(group.readPages(move));
+    group.applyCommands(createWrite(20, 30, "a=2@25"));
+    other.applyCommands(group.readPages(group.applyCommands(createRelease(move, 900)).getMove()));
+    group.applyCommands(createFinishMove(move));
+
+    group.assertRejection(createWrite(30, 40), Rejection.Reason.WRONG_GROUP);
+    assertThat(Stream.of(20, 30, 31).map(readTs -> other.readValue("a", readTs)))
+        .containsExactly("1", "2", "RESTORING");
+    other.assertError(createPrewrite(30, "a", "a=3"), KvError.Code.RESTORING);
+  }
+
+  @Test
+  void promotionIsFinalAndRefusesEarlierTransactions() {
+    group.applyCommands(
+        createWrite(10, 20, "a=1@12"),
+        createStep(createRole(Phase.PROMOTED).setEndTs(2000)).build(),
+        createStep(createRole(Phase.STOPPING)).build());
+
+    group.assertRejection(createWrite(20, 30, "a=2@25"), Rejection.Reason.INVALID_ARGUMENT);
+    group.assertRejection(createErase(), Rejection.Reason.INVALID_ARGUMENT);
+    group.assertError(createPrewrite(1999, "a", "a=3"), KvError.Code.WRITE_CONFLICT);
+    group.commitWrite("a=3", 2002);
+    assertThat(Stream.of(9, 20, 2002).map(readTs -> group.readValue("a", readTs)))
+        .containsExactly("TIMESTAMP_TOO_OLD", "1", "3");
+  }
+
+  @Test
+  void stopErasesOnlyTheStandby() {
+    group.commitWrite("x=1", 2000);
+    group.applyCommands(createWrite(10, 20, "a=1@12"), createErase());
+    group.applyCommands(createStep(createRole(Phase.STOPPED)).build());
+    group.commitWrite("b=1", 2002);
+
+    group.applyCommands(createErase(), createStep(createRole(Phase.STANDBY)).build());
+
+    assertThat(Stream.of("a", "b", "x").map(key -> group.readValue(key, 3000)))
+        .containsExactly(null, "1", "1");
+  }
+
+  @Test
+  void fenceLetsLockedTransactionsCommitAndKeepsItsFirstEnd() {
+    group.applyCommands(createPrewrite(2000, "x", "x=1"), createFence("first", Phase.FENCED));
+    group.assertError(createPrewrite(2001, "y", "y=1"), KvError.Code.RESTORING);
+    group.applyCommands(createCommit(2000, "x", 2002));
+    assertThat(group.readValue("x", 2002)).isEqualTo("1");
+
+    group.applyCommands(
+        createFence("first", Phase.UNFENCED),
+        createFence("first", Phase.FENCED),
+        createFence("first", Phase.SUPERSEDED));
+    group.commitWrite("y=1", 2010);
+
+    group.applyCommands(
+        createFence("second", Phase.SUPERSEDED), createFence("second", Phase.UNFENCED));
+    group.moveRegion("y", other, 2020);
+    other.assertError(createPrewrite(2030, "y", "y=2"), KvError.Code.RESTORING);
+  }
+
+  private static RangeRole.Builder createRole(Phase phase) {
+    return RangeRole.newBuilder()
+        .setId("standby")
+        .setPhase(phase)
+        .addRanges(RANGE.toMessage())
+        .setSeedTs(SEED_TS);
+  }
+
+  private static Command.Builder createStep(RangeRole.Builder role) {
+    return Command.newBuilder().setRoleStep(RoleStep.newBuilder().setRole(role));
+  }
+
+  private static Command createFence(String id, Phase phase) {
+    return createStep(createRole(phase).setId(id).setRanges(0, createRange("m", "").toMessage()))
+        .build();
+  }
+
+  private static Command createErase() {
+    Command.Builder command = createStep(createRole(Phase.STOPPING));
+    command.getRoleStepBuilder().addRanges(RANGE.toMessage()).setErase(true);
+    return command.build();
+  }
+
+  private static Command createBeginRestore(String id) {
+    return Command.newBuilder()
+        .setBeginRestore(BeginRestore.newBuilder().setRestoreId(id).addRanges(RANGE.toMessage()))
+        .build();
+  }
+
+  /** Each change is in the notation of {@link TestGroup#formatChanges}. */
+  private static Command createWrite(long afterTs, long untilTs, String... changes) {
+    var write = StandbyWrite.newBuilder().setAfterTs(afterTs).setUntilTs(untilTs);
+    for (String change : changes) {
+      String[] parts = change.split("[=@]", -1);
+      var message =
+          write
+              .addChangesBuilder()
+              .setKey(toBytes(parts[0]))
+              .setCommitTs(Long.parseLong(parts[parts.length - 1]));
+      if (parts.length == 3) {
+        message.setValue(toBytes(parts[1]));
+      }
+    }
+    Command.Builder command = createStep(createRole(Phase.STANDBY));
+    command.getRoleStepBuilder().addRanges(RANGE.toMessage()).setWrite(write);
+    return command.build();
+  }
+}

@@ -1,0 +1,5 @@
+/** The {@code standby} commands. */
+@NullMarked
+package io.tidemark.cli.standby;
+
+import org.jspecify.annotations.NullMarked;
