@@ -107,7 +107,7 @@ def run_benchmark(options):
     with start_cluster(options, [f"{index:04d}" for index in range(1, REGION_COUNT)]) as cluster:
         launcher = []
         if options.round_trip_ms:
-            launcher = ["env", "TIDEMARK_JAVA_OPTIONS=" + start_proxy(options.round_trip_ms / 1000)]
+            launcher = ["env", "TIDEMARK_JAVA_OPTIONS=" + start_proxy(lambda: options.round_trip_ms / 1000)]
         for _ in range(options.clients):
             cluster.start_client("kv", "apply", "--concurrency", options.concurrency, launcher=launcher)
         return measure_load(options, cluster)

@@ -39,6 +39,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--client-round-trip-ms", type=float, default=10)
     parser.add_argument("--churn-per-minute", type=int, default=0)
     parser.add_argument("--lose-zone", action="store_true", help="measure from 10 s after the loss")
+    parser.add_argument("--outage-delay-ms", type=float, default=0, help="added to the nodes' round trip at the loss")
     parser.add_argument("--warm-up-seconds", type=int, default=25)
     parser.add_argument("--seconds", type=int, default=20)
     return parser.parse_args()
@@ -118,6 +119,7 @@ def measure_load(options: argparse.Namespace, cluster: LocalCluster, driver: sub
     try:
         if options.lose_zone:
             signal_zone(cluster, signal.SIGSTOP)
+            options.node_round_trip_ms += options.outage_delay_ms
             time.sleep(10)
         start_time = time.time()
         time.sleep(options.seconds)
@@ -143,7 +145,7 @@ def start_driver(options: argparse.Namespace) -> subprocess.Popen:
     root_directory = Path(options.executable).resolve().parent.parent
     command = [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx2g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC",
                "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow",
-               *start_proxy(options.client_round_trip_ms / 1000).split(),
+               *start_proxy(lambda: options.client_round_trip_ms / 1000).split(),
                "--class-path", f"{root_directory}/lib/*:{root_directory}/tools/cli/target/lib/*",
                Path(__file__).with_name("ManyApplyClients.java"), str(options.clients),
                "kv", "apply", f"--concurrency={options.concurrency}"]
@@ -151,7 +153,7 @@ def start_driver(options: argparse.Namespace) -> subprocess.Popen:
 
 
 def run_benchmark(options: argparse.Namespace) -> dict[str, Any]:
-    node_proxy_options = start_proxy(options.node_round_trip_ms / 1000).split()
+    node_proxy_options = start_proxy(lambda: options.node_round_trip_ms / 1000).split()
     options.cluster_options += [f"--jvm-option=node:{option}" for option in node_proxy_options]
     with start_cluster(options, [f"{index:04d}" for index in range(1, REGION_COUNT)]) as cluster:
         driver = start_driver(options)

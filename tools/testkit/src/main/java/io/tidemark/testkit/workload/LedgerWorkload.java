@@ -10,8 +10,11 @@ import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.Posting;
 import io.tidemark.testkit.history.TransactionRecord;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -28,12 +31,21 @@ public final class LedgerWorkload {
   private static final int MIN_IN_FLIGHT_LIMIT = 1000;
   private static final int MAX_IN_FLIGHT_LIMIT = 50_000;
 
+  private static final int MIN_IN_FLIGHT_LIMIT_PER_SHARED_KEY = 16;
+
+  /** Stands for all payments without a shared key. */
+  private static final long NO_SHARED_KEY = Long.MAX_VALUE;
+
   private final ClusterConfig config;
   private final LedgerOptions options;
   private final Consumer<TransactionRecord> history;
   private final LedgerStatistics statistics;
   private final AccountDistribution accounts;
   private final double sharedProbability;
+
+  /** Each shared key has its own limit, so that its queue displaces no other payment. */
+  private final Map<Long, Semaphore> permitsBySharedKey = new HashMap<>();
+
   private final CountDownLatch stopSignal = new CountDownLatch(1);
 
   /** {@code history} receives every commit attempt, from many threads at once. */
@@ -64,9 +76,7 @@ public final class LedgerWorkload {
     int maxConcurrency =
         Math.clamp(inFlightLimit, MIN_IN_FLIGHT_LIMIT, MAX_IN_FLIGHT_LIMIT) + burstCount;
     try (var client = TidemarkClient.connect(config);
-        var executor = new OpenLoopExecutor(maxConcurrency, this::requestStop);
-        // The queue of a saturated shared key would otherwise fill the limit of all payments.
-        var sharedExecutor = new OpenLoopExecutor(maxConcurrency, this::requestStop)) {
+        var executor = new OpenLoopExecutor(Integer.MAX_VALUE, this::requestStop)) {
       var schedule = new Schedule(load.getTotalDuration(), stopSignal);
       new StressTransactions(
               config,
@@ -86,13 +96,11 @@ public final class LedgerWorkload {
         }
         for (int index = 0; index < paymentCount; index++) {
           boolean isShared = sharedProbability > 0 && random.nextDouble() < sharedProbability;
-          startPayment(
-              client, isShared ? sharedExecutor : executor, isShared, schedule, nanos, random);
+          startPayment(client, executor, maxConcurrency, isShared, schedule, nanos, random);
         }
       }
       long endNanos = schedule.getElapsedNanos();
       executor.awaitTasks();
-      sharedExecutor.awaitTasks();
       return statistics.buildResult(endNanos);
     }
   }
@@ -126,6 +134,7 @@ public final class LedgerWorkload {
   private void startPayment(
       TidemarkClient client,
       OpenLoopExecutor executor,
+      int maxConcurrency,
       boolean isShared,
       Schedule schedule,
       long arrivalNanos,
@@ -137,16 +146,30 @@ public final class LedgerWorkload {
                 : accounts.chooseAccounts(random),
             random);
     statistics.recordArrival(payment, arrivalNanos);
-    boolean started =
-        executor.tryStartTask(
-            () -> {
-              CommitResult result =
-                  payment.commitWithRetries(client, history, statistics::recordRetry);
-              statistics.recordOutcome(
-                  payment, isShared, Outcome.of(result), arrivalNanos, schedule.getElapsedNanos());
-            });
-    if (!started) {
+    int sharedKeyCount = options.stress().sharedKeys().keyCount();
+    Semaphore permits =
+        permitsBySharedKey.computeIfAbsent(
+            isShared ? payment.accounts()[0] : NO_SHARED_KEY,
+            _ ->
+                new Semaphore(
+                    isShared
+                        ? Math.max(
+                            MIN_IN_FLIGHT_LIMIT_PER_SHARED_KEY, maxConcurrency / sharedKeyCount)
+                        : maxConcurrency));
+    if (!permits.tryAcquire()) {
       statistics.recordDrop();
+      return;
     }
+    executor.tryStartTask(
+        () -> {
+          try {
+            CommitResult result =
+                payment.commitWithRetries(client, history, statistics::recordRetry);
+            statistics.recordOutcome(
+                payment, isShared, Outcome.of(result), arrivalNanos, schedule.getElapsedNanos());
+          } finally {
+            permits.release();
+          }
+        });
   }
 }
