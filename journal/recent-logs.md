@@ -32,3 +32,18 @@ The price is that each write is compressed twice, and that the bucket holds one 
 - Hourly and daily logs. A month of one key's history reads as many logs as before.
 - Several compactors for one log. The proof of a period needs the replay state of the one before, so time cannot be divided without a pass over the footers first.
   Dividing the keys would download every segment several times.
+
+## Measured
+
+These ran on a shared machine, with threads for six cores, on a generated log of the full size in memory: 100 s, 40 million records, 7.4 GB. Nine recent logs covered all but its last 10 s.
+
+| Work | Time, s | CPU-s |
+|---|---|---|
+| The first recent log, in a new process | 12.3 | 34.6 |
+| The seventh to ninth, each of 0.74 GB | 2.8–3.0 | 9.8–10.5, or 14 for each GB |
+| Merging all nine | 8.3 | 50.6, or 7.6 for each GB |
+| `export` of a prefix with 0.4 MB, release 0.6.0, three runs | 8.4–10.1 | 44.2–44.7 |
+| The same with the recent logs, alternately, with the same output | 4.6–8.1 | 18.0–21.4 |
+
+So compaction in two tiers costs about 22 CPU-s for each GB, against a goal of 16. Most of what remains of the export is the start of the JVM and the proof of 600,000 regions.
+The earlier cost grows with the uncompacted time, up to ten minutes, and the new one does not. Neither was measured over a network.
