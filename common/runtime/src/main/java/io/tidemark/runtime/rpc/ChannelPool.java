@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,11 @@ public final class ChannelPool implements AutoCloseable {
   private static final Duration RELAY_RESPONSE_AGE = Duration.ofSeconds(10);
   private static final int RANDOM_RELAY_COUNT = 2;
 
+  /**
+   * A repair opens a connection, and all links seem to need one while this process is overloaded.
+   */
+  private static final int MAX_CONCURRENT_REPAIRS = 128;
+
   private final Map<String, Link> links = new ConcurrentHashMap<>();
 
   /** The links whose paths are never tested or replaced. */
@@ -67,6 +73,7 @@ public final class ChannelPool implements AutoCloseable {
   /** The links whose paths are being tested. */
   private final Set<Link> checkedLinks = ConcurrentHashMap.newKeySet();
 
+  private final Semaphore repairPermits = new Semaphore(MAX_CONCURRENT_REPAIRS, /* fair= */ true);
   private final PathSelector pathSelector = new PathSelector(this::createChannel, this::listRelays);
   private final ClusterConfig config;
   private final Set<ManagedChannel> misdirectedChannels = ConcurrentHashMap.newKeySet();
@@ -226,7 +233,7 @@ public final class ChannelPool implements AutoCloseable {
   private void checkPath(Link link) {
     try {
       if (link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT)) {
-        pathSelector.repairLink(link);
+        repairLink(link);
       } else if (!RetryPolicy.forPolling(DIRECT_RETRY_DELAY, PATH_CHECK_INTERVAL)
           .waitUntil(() -> closed || link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT))) {
         pathSelector.restoreDirectPath(link);
@@ -236,6 +243,18 @@ public final class ChannelPool implements AutoCloseable {
     } finally {
       closeIfPoolClosed(link);
       checkedLinks.remove(link);
+    }
+  }
+
+  private void repairLink(Link link) throws InterruptedException {
+    repairPermits.acquire();
+    try {
+      EventLoops.awaitPendingResponses();
+      if (!closed && link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT)) {
+        pathSelector.repairLink(link);
+      }
+    } finally {
+      repairPermits.release();
     }
   }
 
