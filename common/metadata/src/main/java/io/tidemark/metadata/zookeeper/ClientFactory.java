@@ -165,6 +165,7 @@ final class ClientFactory implements ZookeeperFactory {
     private final @Nullable CheckedSession resumedSession;
     private boolean hasSession;
     private int attemptCount;
+    private final SilentServers silentServers;
 
     CheckedHostProvider(
         HostProvider hosts, int sessionTimeoutMillis, @Nullable CheckedSession resumedSession) {
@@ -172,6 +173,7 @@ final class ClientFactory implements ZookeeperFactory {
       this.sessionTimeoutMillis = sessionTimeoutMillis;
       this.resumedSession = resumedSession;
       timeoutMillis = sessionTimeoutMillis / hosts.size();
+      silentServers = new SilentServers(Duration.ofMillis(timeoutMillis));
     }
 
     @Override
@@ -206,7 +208,9 @@ final class ClientFactory implements ZookeeperFactory {
      * sleep, but an interrupt skips it.
      */
     private InetSocketAddress selectServerWithoutDelay() {
-      InetSocketAddress server = hosts.next(/* spinDelay= */ 0);
+      InetSocketAddress server =
+          silentServers.selectServer(
+              () -> hosts.next(/* spinDelay= */ 0), size(), System.nanoTime());
       Uninterruptibles.sleepUninterruptibly(
           Duration.ofMillis(ThreadLocalRandom.current().nextLong(timeoutMillis / 10 + 1)));
       Thread.currentThread().interrupt();
@@ -216,6 +220,7 @@ final class ClientFactory implements ZookeeperFactory {
     @Override
     public void onConnected() {
       attemptCount = 0;
+      silentServers.recordConnection();
       hasSession = true;
       hosts.onConnected();
     }
