@@ -58,6 +58,15 @@ select_etcd() {
   type etcd etcdctl &>/dev/null || install_conda_package etcd "$tools_directory/etcd"
 }
 
+# Puts mongod and mongos of the release that the adapter supports first on PATH, and installs them if
+# necessary.
+select_mongodb() {
+  local version=8.3.7
+  export PATH=$tools_directory/mongodb-$version/bin:$PATH
+  [[ $(mongod --version 2>/dev/null) == "db version v${version%.*}."* ]] && command -v mongos >/dev/null ||
+    install_conda_package "mongodb=$version" "$tools_directory/mongodb-$version"
+}
+
 # Sets native_directory to the native libraries of the JAR files in the directory $1, and extracts
 # them on first use. Fails if it cannot; each process then extracts them to its temporary directory.
 prepare_native_libraries() {

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
@@ -99,7 +100,8 @@ final class MemoryShardedSource implements ShardedSource {
   }
 
   @Override
-  public synchronized ShardDirectory readDirectory(long afterTs) {
+  public synchronized ShardDirectory readDirectory(
+      long afterTs, Optional<ShardDirectory> previous) {
     return new ShardDirectory(
         readTimestamp(), shards.stream().filter(shard -> !shard.isRemovedAt(afterTs)).toList());
   }

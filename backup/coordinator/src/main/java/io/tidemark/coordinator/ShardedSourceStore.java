@@ -11,6 +11,11 @@ record ShardedSourceStore(ShardedSource source) implements SourceStore {
   }
 
   @Override
+  public long fetchTimestampBound() {
+    return source.readTimestampBound();
+  }
+
+  @Override
   public void close() {
     source.close();
   }

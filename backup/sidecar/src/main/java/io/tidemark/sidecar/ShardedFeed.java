@@ -45,6 +45,7 @@ final class ShardedFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
   private final MetadataClient metadata;
   private final ShardedSource source;
   private final TaskRegistry registry;
+  private final DirectoryHistory directories;
   private final PartitionAssignment assignment;
   private final StoredStreamReader storedStreams = new StoredStreamReader();
   private final ReaderPool readers = new ReaderPool();
@@ -58,6 +59,7 @@ final class ShardedFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
     this.metadata = metadata;
     this.source = source;
     registry = TaskRegistry.of(metadata);
+    directories = new DirectoryHistory(metadata, source);
     assignment = new PartitionAssignment(metadata, processName);
   }
 
@@ -65,25 +67,39 @@ final class ShardedFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
   void refreshShards() {
     assignment.resignIfStalled(directoryOutage.elapsed());
     readers.closeIdleReaders();
-    long afterTs =
-        registry.getCachedState().listLiveTasks().stream()
-            .mapToLong(TaskRecord::holdTs)
-            .min()
-            .orElseGet(source::readTimestamp);
+    // The first directory must not be later than the start of a task that is being registered.
+    registry.getCachedState().listLiveTasks().stream()
+        .mapToLong(TaskRecord::holdTs)
+        .min()
+        .ifPresent(this::joinElections);
+    directoryOutage.reset().start();
+  }
+
+  private void joinElections(long afterTs) {
     shardsByGroup =
         readDirectory(afterTs).shards().stream()
             .filter(shard -> !shard.isRemovedAt(afterTs))
             .collect(Collectors.toUnmodifiableMap(Shard::group, shard -> shard));
     assignment.updateElections(Sets.union(shardsByGroup.keySet(), Set.of(ShardDirectory.GROUP)));
-    directoryOutage.reset().start();
   }
 
   private ShardDirectory readDirectory(long afterTs) {
+    ShardDirectory directory;
     try {
-      return source.readDirectory(afterTs);
+      directory = directories.advanceDirectory(afterTs);
     } catch (HistoryUnavailableException e) {
       throw failTasks(task -> task.holdTs() <= afterTs, e);
     }
+    // A task from before the origin may have other shards under the same groups.
+    Predicate<TaskRecord> isOlder = task -> task.spec().startTs() < directory.originTs();
+    if (afterTs < directory.originTs()
+        || registry.getCachedState().listLiveTasks().stream().anyMatch(isOlder)) {
+      String reason =
+          "the shards before %s are unknown".formatted(Timestamps.format(directory.originTs()));
+      var _ = failTasks(isOlder, new HistoryUnavailableException(reason));
+      throw new UnavailableException(reason);
+    }
+    return directory;
   }
 
   private Shard getShard(GroupId group) {

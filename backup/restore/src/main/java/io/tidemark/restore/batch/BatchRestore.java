@@ -10,6 +10,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.source.BatchTarget;
+import io.tidemark.api.source.ProgressStore;
 import io.tidemark.api.source.Row;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.api.source.VersionedTarget;
@@ -355,18 +356,21 @@ public final class BatchRestore {
   }
 
   private synchronized void replaceProgress(Optional<BatchProgress> replacement) {
-    Optional<String> expectedText = progress.map(BatchProgress::toJson);
-    Optional<String> newText = replacement.map(BatchProgress::toJson);
+    replaceProgressText(
+        target, progress.map(BatchProgress::toJson), replacement.map(BatchProgress::toJson));
+    progress = replacement;
+  }
+
+  static void replaceProgressText(
+      ProgressStore store, Optional<String> expectedText, Optional<String> newText) {
     // An attempt whose reply was lost may already have replaced the record.
     if (!retryCall(
         () ->
-            target.replaceProgress(expectedText, newText)
-                || target.readProgress().equals(newText))) {
+            store.replaceProgress(expectedText, newText) || store.readProgress().equals(newText))) {
       throw new InvalidInputException(
           "another restore is using the target; its progress record is "
-              + retryCall(target::readProgress).orElse("deleted"));
+              + retryCall(store::readProgress).orElse("deleted"));
     }
-    progress = replacement;
   }
 
   /** An earlier attempt may have written leased rows, and they may have expired since. */

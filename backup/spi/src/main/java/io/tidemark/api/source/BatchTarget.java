@@ -5,7 +5,6 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A store that the restore command fills through ordinary writes.
@@ -13,7 +12,7 @@ import java.util.Optional;
  * <p>Implementations are thread-safe. Every call returns within a bounded time, or throws {@link
  * UnavailableException}; the caller then repeats it.
  */
-public interface BatchTarget extends AutoCloseable {
+public interface BatchTarget extends ProgressStore, AutoCloseable {
   /**
    * Returns the first rows of {@code range}, in key order and up to about {@code maxBytes}. The
    * result is empty only if the range has no row. The progress record is not a row.
@@ -42,17 +41,6 @@ public interface BatchTarget extends AutoCloseable {
   default KeyRanges getReservedRanges() {
     return KeyRanges.of();
   }
-
-  /** Returns the progress record: a short text that exists while a restore is unfinished. */
-  Optional<String> readProgress();
-
-  /**
-   * Atomically and durably replaces the progress record if it equals {@code expected}. An empty
-   * argument means that there is no record.
-   *
-   * @return whether the record was replaced
-   */
-  boolean replaceProgress(Optional<String> expected, Optional<String> replacement);
 
   @Override
   void close();

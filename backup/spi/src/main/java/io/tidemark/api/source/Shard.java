@@ -13,10 +13,18 @@ import java.util.OptionalLong;
  * @param range the shard's keys. No other shard ever has any of them, so a shard that is added
  *     again gets a new range.
  * @param addedTs the first time at which the shard has rows; 0 if that precedes every task
- * @param removedTs the time of its removal. The shard has no row then, so its log has deleted them
- *     all, and its reader returns no later commit.
+ * @param removedTs the time of its removal. Its reader returns no later commit. Rows that its log
+ *     has not deleted stay in the backup.
+ * @param name the store's name for it
+ * @param address how the adapter reaches it, without a secret
  */
-public record Shard(GroupId group, KeyRange range, long addedTs, OptionalLong removedTs) {
+public record Shard(
+    GroupId group,
+    KeyRange range,
+    long addedTs,
+    OptionalLong removedTs,
+    String name,
+    String address) {
   public Shard {
     checkArgument(
         group.value() > 0 && !group.equals(ShardDirectory.GROUP),
@@ -28,6 +36,10 @@ public record Shard(GroupId group, KeyRange range, long addedTs, OptionalLong re
         group,
         removedTs,
         addedTs);
+  }
+
+  public Shard(GroupId group, KeyRange range, long addedTs, OptionalLong removedTs) {
+    this(group, range, addedTs, removedTs, group.toString(), "");
   }
 
   public boolean isRemovedAt(long timestamp) {

@@ -8,10 +8,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** States that no shard but {@code shards} is added at or before {@code closedTs}. */
-public record ShardDirectory(long closedTs, List<Shard> shards) {
+/**
+ * States that no shard but {@code shards} is added at or before {@code closedTs}.
+ *
+ * @param originTs the shards before this time are unknown, so a task that started earlier fails
+ */
+public record ShardDirectory(long closedTs, List<Shard> shards, long originTs) {
   /** The group that reports the keys of no shard. */
   public static final GroupId GROUP = new GroupId(Integer.MAX_VALUE);
+
+  public ShardDirectory(long closedTs, List<Shard> shards) {
+    this(closedTs, shards, 0);
+  }
 
   /** Refuses shards that overlap, because the checkpoint would follow the faster of them. */
   public ShardDirectory {

@@ -3,7 +3,10 @@ package io.tidemark.api.source;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * A store whose shards come and go, each with its own log and watermark, and which gives its
@@ -18,13 +21,20 @@ public interface ShardedSource extends AutoCloseable {
   /** Returns at least the time of every acknowledged commit, watermark and directory so far. */
   long readTimestamp();
 
+  /** Returns an upper bound of every watermark, if one is available while a shard is not. */
+  default long readTimestampBound() {
+    return readTimestamp();
+  }
+
   /**
    * Returns the shards up to a recent time. It may omit only those that were removed at or before
    * {@code afterTs}, so it also has a shard that was added and removed since then.
    *
+   * @param previous the last result of any process, for a store that keeps no group numbers or
+   *     times of addition. The result is stored only if that is still the last.
    * @throws HistoryUnavailableException if the store no longer knows the shards of that time
    */
-  ShardDirectory readDirectory(long afterTs);
+  ShardDirectory readDirectory(long afterTs, Optional<ShardDirectory> previous);
 
   /**
    * Returns a recent time at or below which nothing more can commit in {@code shard}. It is below
@@ -58,6 +68,11 @@ public interface ShardedSource extends AutoCloseable {
    */
   List<Row> scanSnapshot(
       Shard shard, SourceWatermark watermark, long timestamp, KeyRange range, int maxBytes);
+
+  /** Returns how long each reachable shard keeps a log entry, by the shard's name. */
+  default Map<String, Duration> estimateLogWindows() {
+    return Map.of();
+  }
 
   @Override
   void close();

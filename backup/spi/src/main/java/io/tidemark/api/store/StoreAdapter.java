@@ -33,6 +33,8 @@ public interface StoreAdapter {
             () ->
                 new InvalidInputException(
                     "no adapter serves the URL '%s'; those on the class path have the schemes %s"
-                        .formatted(text, adapters.stream().map(StoreAdapter::getScheme).toList())));
+                        .formatted(
+                            text.replaceFirst("(?s)//.*@", "//").replaceFirst("(?s)\\?.*", ""),
+                            adapters.stream().map(StoreAdapter::getScheme).toList())));
   }
 }

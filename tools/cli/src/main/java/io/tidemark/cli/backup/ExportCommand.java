@@ -6,19 +6,24 @@ import io.tidemark.api.Change;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.source.LogicalState;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.JsonLines;
 import io.tidemark.cli.option.Encoding;
 import io.tidemark.cli.option.RangeOptions;
+import io.tidemark.restore.batch.LogicalPoint;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.read.StateStream;
+import io.tidemark.restore.sort.SortResources;
 import io.tidemark.storage.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +48,7 @@ public final class ExportCommand extends BaseCommand {
   private RecoveryTarget target;
 
   @Mixin private RangeOptions rangeOptions;
+  @Mixin private NamespaceOption namespaceOption;
   @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
   @Override
@@ -63,10 +69,18 @@ public final class ExportCommand extends BaseCommand {
 
   private void exportState(RecoveryPoint point) {
     Encoding encoding = rangeOptions.getEncoding();
+    SortResources resources = temporaryDirectory.getResources();
+    Optional<LogicalPoint<?>> logical =
+        LogicalPoint.findPoint(point, target, namespaceOption.getNamespaces(), resources);
+    if (logical.isEmpty() && !namespaceOption.getNamespaces().isEmpty()) {
+      throw createUsageError(
+          "--namespace needs a backup of MongoDB, and excludes --range and --prefix");
+    }
     printProgress(
         "Exporting the state at %s from incarnation %s"
             .formatted(
-                Timestamps.format(point.timestamp()), point.backup().layout().incarnation()));
+                Timestamps.format(logical.map(LogicalPoint::point).orElse(point).timestamp()),
+                point.backup().layout().incarnation()));
     var hasOutput = new AtomicBoolean();
     Function<List<Change>, String> formatPage = page -> formatLines(page, encoding);
     Consumer<String> printLines =
@@ -76,13 +90,23 @@ public final class ExportCommand extends BaseCommand {
           checkOutput();
         };
     try {
-      if (target instanceof RecoveryTarget.LatestProvable) {
+      if (logical.isPresent()) {
+        LogicalState state = logical.get().state();
+        logical
+            .get()
+            .exportPages(
+                (rows, _) ->
+                    rows.stream()
+                        .map(row -> state.formatRow(row) + "\n")
+                        .collect(Collectors.joining()),
+                printLines);
+      } else if (target instanceof RecoveryTarget.LatestProvable) {
         // Damage lowers that time, which is possible only before any output.
-        new BackupReader(point.backup(), temporaryDirectory.getResources())
+        new BackupReader(point.backup(), resources)
             .exportState(point.timestamp(), point.ranges(), formatPage, printLines);
       } else {
         var progress = new ProgressEstimate("Exported", this::printProgress);
-        new StateStream<>(point, temporaryDirectory.getResources(), formatPage, printLines)
+        new StateStream<>(point, resources, formatPage, printLines)
             .exportState(progress::reportFraction);
       }
     } catch (DamagedBackupException e) {

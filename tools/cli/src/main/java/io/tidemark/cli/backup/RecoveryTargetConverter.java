@@ -9,7 +9,7 @@ public final class RecoveryTargetConverter implements ITypeConverter<RecoveryTar
   static final String DESCRIPTION =
       "'latest' for the checkpoint, 'latest-provable' for a damaged or partly copied backup, or "
           + TimestampConverter.FORMATS
-          + ".";
+          + ". For MongoDB, also a cluster time, SECONDS,INCREMENT.";
 
   @Override
   public RecoveryTarget convert(String text) {
@@ -19,7 +19,7 @@ public final class RecoveryTargetConverter implements ITypeConverter<RecoveryTar
       default ->
           new RecoveryTarget.At(
               new TimestampConverter().convert(text),
-              /* isWallTime= */ !TimestampConverter.isDecimal(text));
+              /* isWallTime= */ TimestampConverter.isWallTime(text));
     };
   }
 }

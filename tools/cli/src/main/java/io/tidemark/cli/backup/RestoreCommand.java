@@ -10,12 +10,15 @@ import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.store.ClientAdapter;
+import io.tidemark.api.store.LogicalAdapter;
+import io.tidemark.catalog.BackupLocation;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.batch.BatchRestore;
+import io.tidemark.restore.batch.LogicalRestore;
 import io.tidemark.restore.driver.RestoreDriver;
 import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.driver.RestoreResult;
@@ -77,6 +80,17 @@ public final class RestoreCommand extends BaseCommand {
       double elapsedSeconds,
       boolean dryRun) {}
 
+  private record LogicalResult(
+      String incarnation,
+      @JsonTimestamp long restoredTs,
+      String sourceVersion,
+      String checksum,
+      long keyCount,
+      long writtenBytes,
+      List<String> warnings,
+      double elapsedSeconds,
+      boolean dryRun) {}
+
   private record AbortResult(int abortedCount) {}
 
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(60);
@@ -93,7 +107,7 @@ public final class RestoreCommand extends BaseCommand {
       names = "--target",
       paramLabel = "URL",
       description =
-          "Instead of --cluster, a store that an adapter connects, such as etcd://HOST:PORT. This process reads the backup.")
+          "Instead of --cluster, a store that an adapter connects, such as etcd://HOST:PORT or mongodb://HOST:PORT. This process reads the backup.")
   private @Nullable String targetUrl;
 
   @Option(
@@ -110,6 +124,7 @@ public final class RestoreCommand extends BaseCommand {
   private @Nullable RecoveryTarget target;
 
   @Mixin private RangeOptions rangeOptions;
+  @Mixin private NamespaceOption namespaceOption;
 
   @Option(
       names = "--add-prefix",
@@ -170,6 +185,10 @@ public final class RestoreCommand extends BaseCommand {
           "--continue-backup and --as-of are mutually exclusive; after the restore, start a new task");
     }
     KeyRanges ranges = rangeOptions.getRanges();
+    ClientAdapter adapter = targetUrl == null ? null : ClientAdapter.loadAdapter(targetUrl);
+    if (!namespaceOption.getNamespaces().isEmpty() && !(adapter instanceof LogicalAdapter)) {
+      throw createUsageError("--namespace needs --target mongodb://HOST:PORT");
+    }
     if (targetUrl != null) {
       if (targetConfig != null || abort || addedPrefix != null) {
         throw createUsageError("--target excludes --add-prefix, --cluster and --abort");
@@ -178,7 +197,14 @@ public final class RestoreCommand extends BaseCommand {
         throw createUsageError(
             "--continue-backup needs --cluster; after a restore with --target, start a new task");
       }
-      restoreThroughAdapter(targetUrl, requireNonNull(target), ranges);
+      if (!(adapter instanceof LogicalAdapter<?> logical)) {
+        restoreThroughAdapter(targetUrl, requireNonNull(target), ranges);
+      } else if (ranges.equals(KeyRanges.ALL) && !keepsRevision) {
+        restoreNamespaces(logical, targetUrl, requireNonNull(target));
+      } else {
+        throw createUsageError(
+            "this --target excludes --range, --prefix and --no-bump-revision; select collections with --namespace");
+      }
       return;
     }
     if (keepsRevision) {
@@ -278,6 +304,58 @@ public final class RestoreCommand extends BaseCommand {
                   result.leasedKeyCount() == 0
                       ? ""
                       : "\nLeased keys: %,d".formatted(result.leasedKeyCount())));
+    }
+  }
+
+  private void restoreNamespaces(LogicalAdapter<?> adapter, String url, RecoveryTarget requested) {
+    var stopwatch = Stopwatch.createStarted();
+    try (var restore =
+            new LogicalRestore<>(
+                adapter,
+                url,
+                requested,
+                backupOptions.getStorageUrl(),
+                namespaceOption.getNamespaces(),
+                temporaryDirectory.getResources(),
+                this::printProgress);
+        ObjectStore store = backupOptions.openStore()) {
+      RecoveryTarget time = restore.selectTime();
+      BackupLocation location = backupOptions.selectLocation(store, time.findTimestamp());
+      LogicalRestore.Result restored =
+          RecoveryPoint.readTarget(
+              store, location, time, KeyRanges.ALL, point -> restore.runRestore(point, dryRun));
+      IncarnationId incarnation = location.layout().incarnation();
+      if (!dryRun) {
+        recordRestore(
+            incarnation,
+            restored.timestamp(),
+            adapter.getScheme(),
+            KeyRanges.ALL,
+            restored.checksum());
+      }
+      var result =
+          new LogicalResult(
+              incarnation.value(),
+              restored.timestamp(),
+              restored.sourceVersion(),
+              restored.checksum().toString(),
+              restored.checksum().keyCount(),
+              restored.writtenBytes(),
+              restored.warnings(),
+              stopwatch.elapsed().toMillis() / 1e3,
+              dryRun);
+      result.warnings().forEach(warning -> printProgress("warning: " + warning + "."));
+      printResult(
+          result,
+          "%s %,d documents at %s in %.1f s.%nIncarnation: %s%nChecksum: %s%nSource version: %s"
+              .formatted(
+                  dryRun ? "Would restore" : "Restored",
+                  result.keyCount(),
+                  Timestamps.format(result.restoredTs()),
+                  result.elapsedSeconds(),
+                  result.incarnation(),
+                  result.checksum(),
+                  result.sourceVersion()));
     }
   }
 

@@ -43,6 +43,9 @@ public final class TimestampConverter implements ITypeConverter<Long> {
       if (isDecimal(text)) {
         return parseDecimal(text);
       }
+      if (isClusterTime(text)) {
+        return parseClusterTime(text);
+      }
       Instant time =
           text.startsWith("-")
               ? now.minus(Durations.parseDuration(text.substring(1)))
@@ -54,6 +57,29 @@ public final class TimestampConverter implements ITypeConverter<Long> {
     } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
       throw new InvalidInputException("'%s' is not %s".formatted(text, FORMATS), e);
     }
+  }
+
+  /** Returns whether {@code text} is a time of a clock, and not a timestamp in any notation. */
+  public static boolean isWallTime(String text) {
+    return !isDecimal(text) && !isClusterTime(text);
+  }
+
+  private static boolean isClusterTime(String text) {
+    return text.matches("[0-9]+,[0-9]+");
+  }
+
+  /**
+   * Parses MongoDB's {@code SECONDS,INCREMENT}. The increment counts from the start of the second.
+   */
+  private static long parseClusterTime(String text) {
+    String[] fields = text.split(",");
+    long increment = Long.parseLong(fields[1]);
+    if (increment >= Timestamps.fromMillis(1000)) {
+      throw new InvalidInputException(
+          "cluster time '%s' must have an increment below %d"
+              .formatted(text, Timestamps.fromMillis(1000)));
+    }
+    return Timestamps.fromInstant(Instant.ofEpochSecond(Long.parseLong(fields[0]))) + increment;
   }
 
   /** Accepts 0, which is the earliest time in every unit. */

@@ -1,0 +1,5 @@
+/** Connections to MongoDB. */
+@NullMarked
+package io.tidemark.mongodb.client;
+
+import org.jspecify.annotations.NullMarked;

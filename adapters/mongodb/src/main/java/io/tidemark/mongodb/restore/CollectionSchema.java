@@ -1,0 +1,145 @@
+package io.tidemark.mongodb.restore;
+
+import static io.tidemark.mongodb.client.Documents.createDocument;
+
+import io.tidemark.mongodb.record.CatalogRecords;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.bson.BsonDocument;
+import org.bson.BsonMaxKey;
+import org.bson.BsonValue;
+
+/**
+ * Creates one collection in the target, with its options, shard key and indexes. Each step is
+ * idempotent.
+ */
+record CollectionSchema(TargetClient target, StoredCollection collection) {
+  private static final String EXPIRY = "expireAfterSeconds";
+  private static final BsonDocument SIMPLE_COLLATION = createDocument("locale", "simple");
+
+  /** Shards it while it is empty, so that no document has to move. */
+  void createCollection(List<String> shardNames) {
+    BsonDocument options = CatalogRecords.copyDocument(collection.options());
+    options.remove(EXPIRY);
+    if (collection.isTimeSeries()) {
+      // The server derives these for the collection of the buckets.
+      options
+          .keySet()
+          .removeAll(Set.of("validator", "clusteredIndex", "validationLevel", "validationAction"));
+      if (options.getDocument("timeseries").containsKey("granularity")) {
+        options
+            .getDocument("timeseries")
+            .keySet()
+            .removeAll(Set.of("bucketMaxSpanSeconds", "bucketRoundingSeconds"));
+      }
+    }
+    BsonDocument command = createDocument("create", collection.getName());
+    command.putAll(options);
+    target.runWrite(collection.getDatabase(), command);
+    ChunkMap chunks = collection.chunks();
+    if (chunks != null && !shardNames.isEmpty()) {
+      // Otherwise the server adds an index with a name of its own.
+      createIndexes(
+          collection.indexes().stream()
+              .filter(index -> supportsShardKey(index, chunks.getKeyPattern()))
+              .toList());
+      target.runWrite(
+          "admin",
+          createDocument(
+              "shardCollection",
+              collection.getNamespace(),
+              "key",
+              chunks.getKeyPattern(),
+              "unique",
+              chunks.isUnique(),
+              "collation",
+              SIMPLE_COLLATION));
+      if (!chunks.hasHashedPrefix()) {
+        distributeChunks(chunks.listChunks(), shardNames);
+      }
+    }
+  }
+
+  private static boolean supportsShardKey(BsonDocument index, BsonDocument keyPattern) {
+    List<String> fields = List.copyOf(index.getDocument("key").keySet());
+    return Collections.indexOfSubList(fields, List.copyOf(keyPattern.keySet())) == 0;
+  }
+
+  /** Gives each shard a range with an equal number of the source's chunks. */
+  private void distributeChunks(List<ChunkMap.Chunk> chunks, List<String> shardNames) {
+    int rangeCount = Math.min(chunks.size(), shardNames.size());
+    if (rangeCount == 1) {
+      return;
+    }
+    BsonDocument upperBound = new BsonDocument();
+    chunks.getFirst().min().keySet().forEach(name -> upperBound.put(name, new BsonMaxKey()));
+    for (int index = 0; index < rangeCount; index++) {
+      BsonDocument min = chunks.get(index * chunks.size() / rangeCount).min();
+      BsonDocument max =
+          index + 1 < rangeCount
+              ? chunks.get((index + 1) * chunks.size() / rangeCount).min()
+              : upperBound;
+      target.runWrite(
+          "admin",
+          createDocument(
+              "moveRange",
+              collection.getNamespace(),
+              "min",
+              min,
+              "max",
+              max,
+              "toShard",
+              shardNames.get(index)));
+    }
+  }
+
+  /** Builds the indexes in one scan. None of them expires documents yet. */
+  void createIndexes(List<BsonDocument> indexes) {
+    if (indexes.isEmpty()) {
+      return;
+    }
+    List<BsonDocument> specifications = new ArrayList<>();
+    for (BsonDocument index : indexes) {
+      BsonDocument specification = CatalogRecords.copyDocument(index);
+      specification.keySet().removeAll(Set.of(EXPIRY, "ns"));
+      if (collection.options().containsKey("collation")) {
+        specification.putIfAbsent("collation", SIMPLE_COLLATION);
+      }
+      specifications.add(specification);
+    }
+    target.runWrite(
+        collection.getDatabase(),
+        createDocument(
+            "createIndexes",
+            collection.getName(),
+            "indexes",
+            specifications,
+            "rawData",
+            collection.isTimeSeries()));
+  }
+
+  boolean hasExpiry() {
+    return collection.options().containsKey(EXPIRY)
+        || collection.indexes().stream().anyMatch(index -> index.containsKey(EXPIRY));
+  }
+
+  void enableExpiry() {
+    if (collection.options().containsKey(EXPIRY)) {
+      modifyCollection(EXPIRY, collection.options().getNumber(EXPIRY));
+    }
+    for (BsonDocument index : collection.indexes()) {
+      if (index.containsKey(EXPIRY)) {
+        modifyCollection(
+            "index",
+            createDocument("name", index.getString("name"), EXPIRY, index.getNumber(EXPIRY)));
+      }
+    }
+  }
+
+  private void modifyCollection(String option, BsonValue value) {
+    target.runWrite(
+        collection.getDatabase(), createDocument("collMod", collection.getName(), option, value));
+  }
+}
