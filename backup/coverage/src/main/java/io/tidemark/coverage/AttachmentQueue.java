@@ -1,32 +1,103 @@
 package io.tidemark.coverage;
 
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 
 /**
- * Merges the sorted ranges that many groups wait to attach into one sorted sequence. It holds one
- * range of each source at a time, so a rebuild never has all regions in memory as objects.
+ * Merges the sorted ranges that many groups wait to attach into one sorted sequence.
+ *
+ * <p>Taking one range at a time from thousands of sources misses the CPU cache several times for
+ * each. So it takes short runs, and sorts a batch of them. A batch has a few runs of each source,
+ * so a rebuild never has all regions in memory as objects.
  */
 final class AttachmentQueue {
+  private static final int RUN_LENGTH = 8;
+  private static final int RUNS_PER_SOURCE = 2;
 
-  private final PriorityQueue<Head> heads = new PriorityQueue<>();
+  private record Attachment(KeyRange range, SharedTimestamp shared) {}
+
+  /** No range of {@code ranges} starts before {@code minKey}. */
+  private record Source(Key minKey, Iterator<KeyRange> ranges, SharedTimestamp shared) {}
+
+  private final PriorityQueue<Source> sources =
+      new PriorityQueue<>(Comparator.comparing(Source::minKey));
 
   void addRanges(Iterator<KeyRange> sortedRanges, SharedTimestamp shared) {
     if (sortedRanges.hasNext()) {
-      KeyRange range = sortedRanges.next();
-      byte[] key = range.startKey().getBytes();
-      heads.add(new Head(readWord(key, 0), readWord(key, Long.BYTES), range, sortedRanges, shared));
+      sources.add(new Source(Key.MINIMUM, sortedRanges, shared));
     }
   }
 
   /** Empties the queue into {@code consumer}, in the order of the start keys. */
   void drainRanges(BiConsumer<KeyRange, SharedTimestamp> consumer) {
-    for (Head head = heads.poll(); head != null; head = heads.poll()) {
-      consumer.accept(head.range, head.shared);
-      addRanges(head.remainingRanges, head.shared);
+    List<Attachment> batch = new ArrayList<>();
+    while (!sources.isEmpty()) {
+      for (int count = RUNS_PER_SOURCE * sources.size(); count > 0 && !sources.isEmpty(); count--) {
+        takeRun(sources.remove(), batch);
+      }
+      List<Attachment> sorted = sortBatch(batch);
+      Key endKey = sources.isEmpty() ? Key.MAXIMUM : sources.element().minKey();
+      batch.clear();
+      for (Attachment attachment : sorted) {
+        if (batch.isEmpty() && attachment.range().startKey().compareTo(endKey) <= 0) {
+          consumer.accept(attachment.range(), attachment.shared());
+        } else {
+          batch.add(attachment);
+        }
+      }
     }
+  }
+
+  private void takeRun(Source source, List<Attachment> batch) {
+    for (int count = 0; count < RUN_LENGTH && source.ranges().hasNext(); count++) {
+      batch.add(new Attachment(source.ranges().next(), source.shared()));
+    }
+    if (source.ranges().hasNext()) {
+      sources.add(new Source(batch.getLast().range().endKey(), source.ranges(), source.shared()));
+    }
+  }
+
+  /** Sorts words that hold the first distinguishing bits of a key, and then an index. */
+  private static List<Attachment> sortBatch(List<Attachment> batch) {
+    int prefixLength = findCommonPrefixLength(batch);
+    long indexMask = 2L * Integer.highestOneBit(batch.size()) - 1;
+    long[] words = new long[batch.size()];
+    for (int index = 0; index < words.length; index++) {
+      long keyBits = readWord(batch.get(index).range().startKey().getBytes(), prefixLength);
+      words[index] = ((keyBits ^ Long.MIN_VALUE) & ~indexMask) | index;
+    }
+    Arrays.sort(words);
+    List<Attachment> sorted = new ArrayList<>(words.length);
+    int firstTiedIndex = 0;
+    for (int index = 0; index < words.length; index++) {
+      sorted.add(batch.get((int) (words[index] & indexMask)));
+      if (index + 1 == words.length || ((words[index] ^ words[index + 1]) & ~indexMask) != 0) {
+        if (firstTiedIndex < index) {
+          sorted.subList(firstTiedIndex, index + 1).sort(Comparator.comparing(Attachment::range));
+        }
+        firstTiedIndex = index + 1;
+      }
+    }
+    return sorted;
+  }
+
+  private static int findCommonPrefixLength(List<Attachment> batch) {
+    byte[] firstKey = batch.getFirst().range().startKey().getBytes();
+    int length = firstKey.length;
+    for (Attachment attachment : batch) {
+      byte[] key = attachment.range().startKey().getBytes();
+      int mismatchIndex =
+          Arrays.mismatch(firstKey, 0, length, key, 0, Math.min(length, key.length));
+      length = mismatchIndex < 0 ? length : mismatchIndex;
+    }
+    return length;
   }
 
   /** Returns 8 bytes of {@code key} in big-endian order, padded with zeros. */
@@ -36,24 +107,5 @@ final class AttachmentQueue {
       word = (word << Byte.SIZE) | (index < key.length ? key[index] & 0xff : 0);
     }
     return word;
-  }
-
-  /** The next range of one source. The first 16 bytes of its start key decide most comparisons. */
-  private record Head(
-      long firstWord,
-      long secondWord,
-      KeyRange range,
-      Iterator<KeyRange> remainingRanges,
-      SharedTimestamp shared)
-      implements Comparable<Head> {
-    @Override
-    public int compareTo(Head other) {
-      if (firstWord != other.firstWord) {
-        return Long.compareUnsigned(firstWord, other.firstWord);
-      }
-      return secondWord != other.secondWord
-          ? Long.compareUnsigned(secondWord, other.secondWord)
-          : range.compareTo(other.range);
-    }
   }
 }
