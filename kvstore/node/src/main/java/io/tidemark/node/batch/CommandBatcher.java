@@ -236,10 +236,20 @@ public final class CommandBatcher implements AutoCloseable {
       return ProposalPriority.IMMEDIATE;
     }
     ProposalPriority priority = Collections.max(queuedPriorities.elementSet());
+    if (priority == ProposalPriority.IMMEDIATE && canShareScheduledEntry()) {
+      return ProposalPriority.PACED;
+    }
     return priority == ProposalPriority.EXPEDITED
             && entriesInFlight.size() >= MAX_EXPEDITED_ENTRIES_IN_FLIGHT
         ? ProposalPriority.PACED
         : priority;
+  }
+
+  /** Clients hold their commands until the scheduled entry, so an earlier one would be an extra. */
+  private boolean canShareScheduledEntry() {
+    return queuedBytes < MIN_BULK_BYTES
+        && !queuedPriorities.contains(ProposalPriority.EXPEDITED)
+        && pacer.expectsEntrySoon(System.nanoTime());
   }
 
   /** Runs on the single proposer thread, which keeps the entries in order. */

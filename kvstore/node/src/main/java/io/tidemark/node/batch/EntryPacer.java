@@ -21,10 +21,13 @@ final class EntryPacer {
   /** Independent arrivals rarely cause this many consecutive idle delays. */
   private static final int IDLE_DELAYS_BEFORE_REFILL = 8;
 
+  static final long SHORT_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
   private final long intervalNanos;
   private final long burstNanos;
   private long nextEntryNanos;
   private int idleDelayCount;
+  private boolean wasLastEntryPaced;
 
   // Whether the next entry has a command that waits for over half an interval, and one that does
   // not.
@@ -50,6 +53,11 @@ final class EntryPacer {
         : Optional.empty();
   }
 
+  /** Returns whether paced commands will probably start an entry within a short delay. */
+  boolean expectsEntrySoon(long nowNanos) {
+    return wasLastEntryPaced && getDelayNanos(nowNanos) <= SHORT_DELAY_NANOS;
+  }
+
   /** Records the arrival of a command that waits for the next entry. */
   void recordCommand(long nowNanos) {
     boolean isEarly = getDelayNanos(nowNanos) > intervalNanos / 2;
@@ -59,6 +67,7 @@ final class EntryPacer {
 
   /** Takes a token. An entry that was proposed before it was due takes none. */
   void recordEntry(long nowNanos) {
+    wasLastEntryPaced = hasEarlyCommand || hasLateCommand;
     boolean isDelayIdle = hasEarlyCommand && !hasLateCommand;
     if (hasEarlyCommand) {
       idleDelayCount = isDelayIdle ? Math.min(idleDelayCount + 1, IDLE_DELAYS_BEFORE_REFILL) : 0;

@@ -20,6 +20,9 @@ public enum ProposalPriority {
    */
   EXPEDITED,
 
-  /** Starts an entry at once. For commands that the checkpoint or a released region waits for. */
+  /**
+   * Starts an entry at once, unless a busy group's next one is due within 10 ms. For commands that
+   * the checkpoint or a released region waits for.
+   */
   IMMEDIATE
 }

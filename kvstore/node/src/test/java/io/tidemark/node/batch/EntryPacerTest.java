@@ -47,6 +47,21 @@ class EntryPacerTest {
   }
 
   @Test
+  void expectsEntryOnlyShortlyBeforeItAndAfterPacedCommands() {
+    long delayNanos = EntryPacer.SHORT_DELAY_NANOS;
+    var slowPacer = new EntryPacer(Duration.ofNanos(3 * delayNanos), 0);
+    for (int count = 0; count < EntryPacer.BURST_ENTRY_COUNT; count++) {
+      slowPacer.recordCommand(0);
+      slowPacer.recordEntry(0);
+    }
+
+    assertThat(slowPacer.expectsEntrySoon(delayNanos)).isFalse();
+    assertThat(slowPacer.expectsEntrySoon(2 * delayNanos)).isTrue();
+    slowPacer.recordEntry(delayNanos);
+    assertThat(slowPacer.expectsEntrySoon(2 * delayNanos)).isFalse();
+  }
+
+  @Test
   void hasNoScheduleWhileItHasTokens() {
     pacer.recordEntry(0);
 
