@@ -1,6 +1,6 @@
 # An application's CPU-bound virtual threads expire its locks
 
-**Open.** The transaction aborts cleanly.
+**[Fixed later](live-client-locks.md).** The transaction aborts cleanly.
 
 A model that tested clients prepared a transaction, and then ran one spinning virtual thread for each core. After 15 s the transaction had expired, in two runs of two.
 With platform threads it committed. It also committed after 5 and 8 s, because no other client met the lock.

@@ -1,6 +1,6 @@
 # A congested uplink expires a live client's locks
 
-**Open.** The transaction aborts or times out; no run showed a wrong result.
+**[Fixed later](live-client-locks.md).** The transaction aborts or times out; no run showed a wrong result.
 
 A model that tested clients limited one client's uplink with `tc`. At 5 Mbit/s and default settings, a transaction of 3 MB committed in two runs of five, and one of 6 MB in none of four.
 At 10 Mbit/s, 6 MB committed in three of three. With a `client.attempt_timeout` of 25 s, 9 MB committed in one run of eight.

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -105,6 +106,29 @@ class KvCommandsIT {
     assertThat(
             cli.run("kv", "checksum", "--prefix=a/", "--json").readJson().get("key_count").asInt())
         .isEqualTo(expectedValues.size());
+  }
+
+  @Test
+  void linesOfOneKeyCommitAtIncreasingTimestamps() {
+    var input = new StringBuilder();
+    for (int id = 0; id < 100; id++) {
+      var puts =
+          List.of(
+              Map.of("key", "q/" + id, "value", ""), Map.of("key", "queue/key", "value", "" + id));
+      var expect =
+          id % 10 == 9 ? List.of(Map.of("key", "queue/key", "value", "" + (id - 1))) : List.of();
+      input
+          .append(Json.MAPPER.writeValueAsString(Map.of("id", id, "puts", puts, "expect", expect)))
+          .append('\n');
+    }
+
+    assertThat(cli.runWithInput(input.toString(), "kv", "apply", "--concurrency=8").readJsonLines())
+        .hasSize(100)
+        .isSortedAccordingTo(Comparator.comparingInt(result -> result.get("id").asInt()))
+        .map(result -> Long.parseLong(result.get("commit_ts").stringValue()))
+        .isSorted()
+        .doesNotHaveDuplicates();
+    assertThat(cli.run("kv", "get", "queue/key").stdout()).startsWith("99");
   }
 
   @Test

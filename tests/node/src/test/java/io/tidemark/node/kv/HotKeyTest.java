@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +56,47 @@ class HotKeyTest {
 
     assertThat(counters.stream().mapToInt(HotKeyTest::readCounter).sum())
         .isEqualTo(2 * TRANSACTION_COUNT);
+  }
+
+  @Test
+  void blindWritersAndIncrementsOfOneKeyAllCommitInTimestampOrder() {
+    Key counter = Key.ofUtf8("mixed-counter");
+    var valuesByCommitTs = new TreeMap<Long, Integer>();
+    List<CompletableFuture<CommitResult>> results = new ArrayList<>();
+    for (int index = 0; index < TRANSACTION_COUNT; index++) {
+      Key otherKey = Key.ofUtf8("m" + index);
+      int value = getBlindValue(index);
+      results.add(
+          cluster
+              .getClient()
+              .runTransactionAsync(
+                  transaction -> {
+                    transaction.delete(otherKey);
+                    if (value == 0) {
+                      incrementCounter(transaction, counter);
+                    } else {
+                      transaction.markBlind();
+                      transaction.put(counter, ByteString.copyFromUtf8(Integer.toString(value)));
+                    }
+                  }));
+    }
+    for (int index = 0; index < TRANSACTION_COUNT; index++) {
+      long commitTs = ((CommitResult.Committed) results.get(index).join()).commitTs();
+      assertThat(valuesByCommitTs.put(commitTs, getBlindValue(index))).isNull();
+    }
+
+    int expected = 0;
+    for (var commit : valuesByCommitTs.entrySet()) {
+      expected = commit.getValue() == 0 ? expected + 1 : commit.getValue();
+      assertThat(cluster.getClient().openSnapshot(commit.getKey()).get(counter))
+          .map(HotKeyTest::parseCounter)
+          .hasValue(expected);
+    }
+  }
+
+  /** Returns 0 for a transaction that increments. */
+  private static int getBlindValue(int index) {
+    return index % 4 == 0 ? 0 : 1000 * index;
   }
 
   @Test

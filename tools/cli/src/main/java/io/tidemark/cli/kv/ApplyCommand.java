@@ -81,7 +81,9 @@ final class ApplyCommand extends ClientCommand {
           next = reader.readLine()) {
         TransactionLine line = next.get();
         executor.submitTask(
-            line.getKeys(), line.estimateHeapBytes(), () -> applyLine(client, line));
+            line.getKeys(),
+            line.estimateHeapBytes(),
+            (order, predecessor) -> applyLine(client, line, order, predecessor));
         submittedCount++;
       }
     }
@@ -98,18 +100,26 @@ final class ApplyCommand extends ClientCommand {
     }
   }
 
-  private void applyLine(TidemarkClient client, TransactionLine line) {
+  private void applyLine(
+      TidemarkClient client,
+      TransactionLine line,
+      CommitOrder order,
+      Optional<CommitOrder> predecessor) {
     // The output can have failed while the line waited for an earlier one.
     if (!getOut().checkError()) {
-      printJsonLine(runTransaction(client, line));
+      printJsonLine(runTransaction(client, line, order, predecessor));
       getOut().flush();
     }
   }
 
   /** An exception, such as a refused certificate, precedes every commit request. */
-  private Result runTransaction(TidemarkClient client, TransactionLine line) {
+  private Result runTransaction(
+      TidemarkClient client,
+      TransactionLine line,
+      CommitOrder order,
+      Optional<CommitOrder> predecessor) {
     try {
-      return createResult(line.id(), client.runTransaction(line::bufferWrites));
+      return createResult(line.id(), LineCommitter.commitLine(client, line, order, predecessor));
     } catch (TransactionLine.ConditionFailedException e) {
       failedConditionCount.increment();
       return new Result(

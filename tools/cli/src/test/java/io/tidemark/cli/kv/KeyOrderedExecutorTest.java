@@ -28,12 +28,12 @@ class KeyOrderedExecutorTest {
           executor.submitTask(
               Set.of(Key.ofUtf8("hot")),
               /* byteCount= */ 1,
-              () -> {
+              (_, _) -> {
                 Uninterruptibles.awaitUninterruptibly(otherCompletion);
                 order.add(index);
               });
         }
-        executor.submitTask(Set.of(Key.ofUtf8("other")), 1, otherCompletion::countDown);
+        executor.submitTask(Set.of(Key.ofUtf8("other")), 1, (_, _) -> otherCompletion.countDown());
         otherCompletion.await();
       } finally {
         otherCompletion.countDown();
@@ -41,6 +41,44 @@ class KeyOrderedExecutorTest {
     }
 
     assertThat(order).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  @Timeout(60)
+  void taskInAQueueStartsWhileItsPredecessorCommits() throws InterruptedException {
+    Set<Key> keys = Set.of(Key.ofUtf8("hot"));
+    var submission = new CountDownLatch(1);
+    var thirdStart = new CountDownLatch(1);
+    List<String> events = new CopyOnWriteArrayList<>();
+
+    try (var executor = new KeyOrderedExecutor(/* maxConcurrency= */ 2, /* maxBytes= */ 100)) {
+      executor.submitTask(keys, 1, (_, _) -> Uninterruptibles.awaitUninterruptibly(submission));
+      executor.submitTask(
+          keys,
+          1,
+          (order, _) -> {
+            events.add("second is committing");
+            order.recordCommitStart();
+            var _ = Uninterruptibles.awaitUninterruptibly(thirdStart, Duration.ofSeconds(30));
+            events.add("second has an unknown outcome");
+          });
+      executor.submitTask(
+          keys,
+          1,
+          (_, predecessor) -> {
+            events.add("third is locking");
+            thirdStart.countDown();
+            events.add("third may commit: " + predecessor.orElseThrow().awaitFirstCommit());
+          });
+      submission.countDown();
+    }
+
+    assertThat(events)
+        .containsExactly(
+            "second is committing",
+            "third is locking",
+            "second has an unknown outcome",
+            "third may commit: false");
   }
 
   @ParameterizedTest
@@ -54,7 +92,7 @@ class KeyOrderedExecutorTest {
         executor.submitTask(
             Set.of(),
             taskBytes,
-            () -> {
+            (_, _) -> {
               peakCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
               Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
               runningCount.decrementAndGet();
