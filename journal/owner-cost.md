@@ -1,0 +1,57 @@
+# The owner's cost, its rebuild and the loss of a zone
+
+The targets: 0.3 cores and 1 MB/s at 300 nodes and 600,000 regions; 2 cores, 2 GB and a rebuild of 3 s at ten times that; and a lag of 5 s across the loss of a zone.
+Unless it says otherwise, each figure is **one run** of `bench advancer` on four cores of a shared machine, at a load average of 70 to 110, with flushes 160 ms apart.
+
+## Steady state
+
+| 300 nodes | Cores | Reports, MB/s | Last report to publish, median |
+|---|---|---|---|
+| A real cluster, on other machines | 1.05 | 7.9 | |
+| The corrected benchmark (118d72a0) | 1.30 | 7.1 | 75 ms |
+| [Dependencies on request](dependencies-on-request.md) | 0.90 | 0.52 | 99 ms |
+| With the changes below, and 16 objects a flush as real nodes store, not 19 | 0.60; 0.58 over 88 s | 0.52 | 55; 62 ms |
+
+The second change alone took 3.0 cores, 5.3 MB/s and 544 MB at 3,000 nodes. Its profile showed these, which were fixed together:
+
+| Cause | Share at 3,000 nodes | Fix |
+|---|---|---|
+| Each status sample decoded the checkpoint into a tree and encoded it again for its checksum | 5.5% | The checksum is first tried on the stored bytes |
+| The count of the heap scanned the coverage map every 2 s, under its lock | 3.7% | A running total |
+| Each report copied and checked its whole list of segments | 2% | One copy, and only the added segments are checked |
+| Sorted maps of offsets, and a sort of them in each publish | About 2% | Hash maps, and one sort of nearly sorted entries |
+| The task's record was encoded for each node's feedback | Under 1% | Once for each record |
+
+**What remains at 300 nodes is mostly not the reports.** Decoding takes 7% and the state machine with the merge 9%. Storage requests take about 45% with their virtual threads:
+the AWS SDK needs over 1 ms for each check of an object, 100 times a second. gRPC's event loops take 15%, and the compiler 6%. Encoding the checkpoint is 2%, and 4% at 3,000 nodes,
+so its format stays. A signed request without the SDK would save the most. It was not built, because it would be a second path for endpoints, credentials and errors.
+
+## The collapse of a new owner
+
+In the run that lost a zone, the new owner took 6.8 s to publish, its status timed out, and it replaced connections to nodes in all zones. The benchmark showed the same at 3,000 nodes
+on four busy cores: 36 s from the election to the first publish, of which 17 s followed the claim.
+
+The owner decodes every node's full state on its event loops. A probe of a connection waits in those loops too, so the connection looked dead, and a new one on another loop answered.
+Each replacement failed a subscription, whose successor sent the full state again. Comparing paths and opening connections took more samples than building the coverage map.
+That the real run had this cause is an inference from its symptoms; it was not repeated at full size.
+
+A process now lets its event loops handle all received data before it takes silence for a fault, and tests at most 128 connections at once.
+`PathSelectorTest.keepsAConnectionWhoseOwnEventLoopIsBusy` has the case. Decoding on other threads was rejected: it removes only this one source of a busy loop.
+
+## A zone on one machine
+
+Three nodes with 500 writes/s. ZooKeeper's leader, the placement leader, the owner and a node were paused together, three times. The maximum lag was 3.3, 3.1 and 4.7 s, and at most 0.42 s after their return.
+
+The logs of the worst case show a placement standby that waited a second for the paused metadata server, was refused by the two that were electing, and waited for the paused one again.
+A client now skips such a server for two timeouts.
+
+## The merge of a rebuild
+
+An `Advancer` alone, with 6 million regions of 3,000 groups. Merging the groups' regions one at a time through a heap took 80% of the time, in cache misses. Runs of eight are now sorted in batches.
+
+| CPU seconds, three runs in one process | All reports at once | In five batches |
+|---|---|---|
+| Before | 3.4, 2.7, 5.1 | 3.2, 2.8, 2.6 |
+| After | 2.8, 2.2, 1.9 | 2.3, 2.6, 2.6 |
+
+The gain in five batches is within the spread. The merge has one thread, so a rebuild of 3 s leaves little for receiving and decoding. The next step would be one coverage map for each slice of the key space.
