@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Ordering;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -14,6 +15,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.engine.storage.Storage;
 import io.tidemark.engine.storage.Table;
+import io.tidemark.protocol.DamagedFileException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -90,6 +92,23 @@ class RocksStorageTest {
     assertThat(countFiles(directory.resolve("database"), "*.tmp")).isZero();
     assertThat(attachments)
         .allSatisfy(file -> assertThat(Files.getAttribute(file, "unix:nlink")).isEqualTo(2));
+  }
+
+  @Test
+  void rejectsAttachmentOnlyIfItMatchesItsChecksum() throws IOException {
+    byte[] contents = createIngestFile("m").toByteArray();
+    int intactChecksum = Hashing.crc32c().hashBytes(contents).asInt();
+    contents[0] ^= 1;
+    int invalidChecksum = Hashing.crc32c().hashBytes(contents).asInt();
+    Path file = Files.write(directory.resolve("attachment"), contents);
+
+    assertThatThrownBy(
+            () -> storage.ingestAttachment(Table.LATEST, KeyRanges.ALL, file, invalidChecksum))
+        .isInstanceOf(InvalidInputException.class);
+    assertThatThrownBy(
+            () -> storage.ingestAttachment(Table.LATEST, KeyRanges.ALL, file, intactChecksum))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasCauseInstanceOf(DamagedFileException.class);
   }
 
   @Test

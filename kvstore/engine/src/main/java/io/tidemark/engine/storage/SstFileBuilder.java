@@ -14,6 +14,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.SstFileWriter;
@@ -40,7 +41,10 @@ public final class SstFileBuilder implements AutoCloseable {
           .setCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setCompressionOptions(compressionOptions)
           .setTableFormatConfig(
-              new BlockBasedTableConfig().setBlockSize(BLOCK_BYTES).setFilterPolicy(bloomFilter));
+              new BlockBasedTableConfig()
+                  .setIndexType(IndexType.kTwoLevelIndexSearch)
+                  .setBlockSize(BLOCK_BYTES)
+                  .setFilterPolicy(bloomFilter));
   private final SstFileWriter writer = new SstFileWriter(environmentOptions, options);
 
   public SstFileBuilder() {
