@@ -26,3 +26,5 @@ No fix was attempted. The owner could delete old versions as it goes, but it wou
 Without the rule, the file that each publish rewrites grows without end. A longer flush interval leaves fewer versions for each scan.
 
 No test shows it, because MinIO decides when it scans, and the first stall came after 14 minutes.
+
+[A faster scanner](minio-scanner.md) later removed the stall.

@@ -53,6 +53,14 @@ for 200 samples each. The backup's checksum matched the clients' history.
 The last row also had the shorter lock age, but at this rate locks held the watermark for under 1 ms in every row. A third of the segments were stored twice. The copies raised the owner
 from 0.19 to 0.27 cores, without the optimizing compiler. Ten such uploaders, and five nodes at 200 writes/s, saturated the four cores, and those runs were discarded.
 
+On an otherwise idle VM with 32 cores, release 0.6.0 alternated with commit 3e7c6e7b, which has all of this work. `bench lag --nodes 10 --regions 1000 --rate 1000 --churn-per-minute 200 --cloud-storage
+--flush-interval 160ms --ramp-up 12s --duration 25s` ran on 16 cores, without the nodes' optimizing compiler. The ten nodes are one upload group. Every restore was exact.
+
+| | Lag p50, s | p99, s | Checkpoint PUTs/s |
+|---|---|---|---|
+| 0.6.0, with its mirror and without the observer's read | 0.79, 0.75, 0.73 | 1.36, 1.29, 1.22 | 3.3–3.5, and as many for the mirror |
+| 3e7c6e7b, with the observer's read | 0.43, 0.38, 0.40 | 0.71, 0.70, 0.73 | 10.8–11.6 |
+
 ## The wait for an upload group
 An uploader waits for every node that has relayed recently. The checkpoint needs those nodes too, so the wait is free, except in two cases:
 

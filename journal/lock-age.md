@@ -28,6 +28,9 @@ Three nodes on four cores of a shared machine, with 1,500 writes/s, a 160 ms int
 
 The nodes were still compiling, and the variants ran in this order, so the last column overstates the gain.
 
+On an otherwise idle VM, three nodes with the default interval, 3,000 writes/s and churn had a p99 of 0.44, 0.42 and 0.39 s in release 0.6.0, and of 0.33, 0.33 and 0.31 s in commit 3e7c6e7b,
+which has other changes too. Both sent 4 log and 4 checkpoint PUTs a second.
+
 ## Costs
 - The log grew by 7% here. Locks live longer at full size, about one interval, so expect up to 50% there, by arithmetic. Compaction drops stored locks.
 - Nearly every read of a busy backup's uncompacted log now joins locks with decisions. That was already so at full size.

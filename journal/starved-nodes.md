@@ -29,7 +29,7 @@ The monitor thread already slept for a second between checks. It now does so in 
 An earlier CPU detector with a fixed limit mistook cold JVMs for faults. This one needs a delay of 6 ms **and** four times the median, twice in a row, in a cluster that has writes and whose median is at most 4 ms.
 
 ## Measurements
-All are from four cores of a shared machine.
+The first are from four cores of a shared machine.
 
 | Cluster | Wake-up delays, ms | Actions |
 |---|---|---|
@@ -39,6 +39,14 @@ All are from four cores of a shared machine.
 
 In that last run, the median lag of each 5 s was 0.15 s before the fault, 0.17 to 0.20 s until the transfer, and 0.12 to 0.14 s afterwards. The commit p99 went from 0.11 to 0.24 s, and then to 0.09 s.
 The transfer itself cost one sample of 0.51 s.
+
+On an otherwise idle VM, release 0.6.0 alternated with commit 3e7c6e7b, on eight cores. Five nodes had 2,000 writes/s and a 160 ms interval, and the uploader was stopped for 100 of every 150 ms.
+The 17 s that were measured began 20 s after the fault. Every restore was exact. The new commit also has the [shorter lock age](lock-age.md), which a slow leader makes worth up to 0.14 s.
+
+| | Lag p50, s | Lag p99, s | Commit p99, s |
+|---|---|---|---|
+| 0.6.0 | 0.37, 0.30, 0.28 | 0.90, 0.67, 0.61 | 0.40, 0.35, 0.24 |
+| 3e7c6e7b | 0.16, 0.14, 0.14 | 0.26, 0.27, 0.39 | 0.12, 0.11, 0.13 |
 
 ## Limits
 - No real steal was tested. The limit of 6 ms comes from the one full-size profile, and a host that takes time in slices much shorter than that stays below it.
