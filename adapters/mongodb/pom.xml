@@ -57,6 +57,15 @@
                   <include>org.mongodb:*</include>
                 </includes>
               </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>org.mongodb:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/MANIFEST.MF</exclude>
+                    <exclude>META-INF/native-image/**</exclude>
+                  </excludes>
+                </filter>
+              </filters>
             </configuration>
           </execution>
         </executions>

@@ -103,6 +103,21 @@ groups:
           summary: "A backlog is over half of its limit, or will reach it within an hour."
           runbook: "docs/runbook.md#backlog"
 
+      - alert: TidemarkSourceLogShort
+        expr: min by (task, shard) (tidemark_task_source_log_remaining_seconds) < 3600
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has less than an hour of log left for task {{ $labels.task }}."
+          runbook: "docs/runbook.md#source-log"
+
+      - alert: TidemarkBackupGap
+        expr: time() - max by (task) (tidemark_task_restart_timestamp_seconds) < 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The source of task {{ $labels.task }} discarded history, so some times are not restorable."
+          runbook: "docs/runbook.md#source-log"
+
       - alert: TidemarkOwnerHeapNearLimit
         expr: max(tidemark_coordinator_task_heap_ratio) > 0.47
         for: 1m

@@ -111,6 +111,23 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidemark_task_source_log_remaining_seconds{task="t",shard="s"}', values: 7200x9 1800x200}
+      - {series: 'tidemark_task_restart_timestamp_seconds{task="t"}', values: _x10 600x2000}
+    alert_rule_test:
+      - {alertname: TidemarkSourceLogShort, eval_time: 9m}
+      - {alertname: TidemarkBackupGap, eval_time: 9m}
+      - {alertname: TidemarkBackupGap, eval_time: 25h}
+    promql_expr_test:
+      - expr: ALERTS{alertname=~"TidemarkSourceLogShort|TidemarkBackupGap"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkSourceLogShort",alertstate="firing",severity="critical",task="t",shard="s"}'
+            value: 1
+          - labels: 'ALERTS{alertname="TidemarkBackupGap",alertstate="firing",severity="warning",task="t"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
       - {series: 'tidemark_coordinator_task_heap_ratio{instance="a"}', values: 0.45x9 0.5x200}
     alert_rule_test:
       - {alertname: TidemarkOwnerHeapNearLimit, eval_time: 9m}

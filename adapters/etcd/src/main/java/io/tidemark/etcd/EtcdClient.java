@@ -274,7 +274,7 @@ final class EtcdClient implements AutoCloseable {
     try {
       return callMember(timeout, stub -> stub.range(request.setRevision(revision).build()));
     } catch (HistoryUnavailableException _) {
-      throw new HistoryUnavailableException("etcd has compacted revision " + revision);
+      throw HistoryUnavailableException.ofDiscardedLog("etcd has compacted revision " + revision);
     }
   }
 

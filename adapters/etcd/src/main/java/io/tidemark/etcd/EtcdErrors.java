@@ -27,7 +27,7 @@ final class EtcdErrors {
                 description,
                 status.getCause() == null ? "" : ": " + status.getCause().getMessage());
     if (description.contains("has been compacted")) {
-      return new HistoryUnavailableException(message);
+      return HistoryUnavailableException.ofDiscardedLog(message);
     } else if (description.matches(".*(too large|larger than max|exceeds maximum size).*")) {
       return new EtcdClient.TooLargeException(message);
     } else if (description.contains("database space exceeded")) {

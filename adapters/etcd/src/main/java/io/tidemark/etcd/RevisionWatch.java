@@ -98,7 +98,7 @@ final class RevisionWatch implements AutoCloseable {
    */
   private TidemarkException createGapException(String lossMessage) {
     return client.isCompacted(returnedRevision)
-        ? new HistoryUnavailableException(lossMessage)
+        ? HistoryUnavailableException.ofDiscardedLog(lossMessage)
         : new UnavailableException(
             "etcd's watch has not continued after revision " + returnedRevision);
   }

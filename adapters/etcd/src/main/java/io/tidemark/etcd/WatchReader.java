@@ -138,7 +138,7 @@ final class WatchReader implements CommitReader {
     long actualCount = client.countKeys(watch.getReturnedRevision()).getCount();
     watch.checkSameConnection();
     if (actualCount != keyCount) {
-      throw new HistoryUnavailableException(
+      throw HistoryUnavailableException.ofDiscardedLog(
           "etcd has compacted revision %d and dropped deletes: it has %d keys at revision %d; expected %d"
               .formatted(compactedRevision, actualCount, watch.getReturnedRevision(), keyCount));
     }

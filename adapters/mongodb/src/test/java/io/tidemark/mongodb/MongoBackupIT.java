@@ -37,6 +37,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
@@ -249,6 +250,13 @@ class MongoBackupIT {
   void survivesTheLossOfAPrimaryASidecarAndTheOwner() {
     String owner = backup.runTask("status").parseJson().getString("owner").getValue();
     BsonDocument sidecar = backup.listProcesses("agent").getFirst();
+    // Each sidecar has taken a share of the shards.
+    await()
+        .atMost(RunningBackup.TIMEOUT)
+        .until(
+            () ->
+                Stream.of("agent-1", "agent-2")
+                    .allMatch(name -> backup.readLog(name).contains("reads partition")));
 
     servers.killServer(servers.findPrimaryPort("s0"));
     backup.killProcess(sidecar);
@@ -264,7 +272,7 @@ class MongoBackupIT {
 
   @Test
   @Order(5)
-  void followsAShardThatIsAddedWithDataAndRemoved() {
+  void followsAShardThatIsAddedAndRemoved() {
     servers.startReplicaSet("s2", 1, "--shardsvr");
     servers.addShard(router, "s2");
     runJson(router, "admin", "{enableSharding: 'moved', primaryShard: 's2'}");

@@ -182,6 +182,15 @@ class MongoRestoreIT {
     BsonDocument dryRun = runRestore(target.getRouterUrl(), options + " --dry-run").parseJson();
     assertThat(router.listDatabaseNames()).containsOnly("admin", "config");
 
+    // The first attempt fails at the last view, so the second repeats the creation of everything.
+    TestData.setFailpoint(
+        router,
+        "failCommand",
+        true,
+        createDocument(
+            "failCommands", List.of("create"), "namespace", "scanned.adults", "errorCode", 2));
+    assertThat(runRestore(target.getRouterUrl(), options).errors()).contains("failCommand");
+    TestData.setFailpoint(router, "failCommand", false, new BsonDocument());
     BsonDocument result = runRestore(target.getRouterUrl(), options).parseJson();
 
     assertThat(readDocuments(router)).isEqualTo(expectedDocuments);

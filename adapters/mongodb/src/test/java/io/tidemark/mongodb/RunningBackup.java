@@ -96,6 +96,14 @@ final class RunningBackup implements AutoCloseable {
         .toList();
   }
 
+  String readLog(String processName) {
+    try {
+      return Files.readString(directory.resolve("backup/logs/" + processName + ".log"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void killProcess(BsonDocument process) {
     ProcessHandle handle = ProcessHandle.of(process.getNumber("pid").longValue()).orElseThrow();
     handle.destroyForcibly();

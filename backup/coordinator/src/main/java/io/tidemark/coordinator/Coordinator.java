@@ -12,6 +12,7 @@ import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.coordinator.admin.TaskAdminService;
 import io.tidemark.coordinator.admin.TaskQueryService;
+import io.tidemark.coordinator.admin.TaskRestarter;
 import io.tidemark.coordinator.context.ClockStepRecorder;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.StorageCache;
@@ -46,6 +47,7 @@ import java.util.function.Function;
 public final class Coordinator implements AutoCloseable {
   private static final Duration STATUS_READ_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration WARM_UP_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration RESTART_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CLOCK_STEP_INTERVAL = Duration.ofSeconds(1);
 
   private final CoordinatorContext context;
@@ -57,6 +59,7 @@ public final class Coordinator implements AutoCloseable {
   private final StandbyMetrics standbyMetrics;
   private final PeriodicTask warmUpTask;
   private final PeriodicTask clockStepTask;
+  private final PeriodicTask restartTask;
 
   /** Adds the role's services to {@code server}, and joins the election. */
   private Coordinator(ServerContext server, CoordinatorContext context) {
@@ -106,6 +109,16 @@ public final class Coordinator implements AutoCloseable {
                 context.sourceStore(),
                 context.getRegistry()::getCachedState,
                 context.storages()));
+    var restarter = new TaskRestarter(context, heapMonitor);
+    restartTask =
+        PeriodicTask.start(
+            "restart-tasks",
+            RESTART_INTERVAL,
+            () -> {
+              if (ownerService.isOwner()) {
+                restarter.restartTasks();
+              }
+            });
     candidate = metadata.joinElection(server, MemberRole.COORDINATOR, ownerService);
   }
 
@@ -157,6 +170,7 @@ public final class Coordinator implements AutoCloseable {
     heapMonitor.close();
     warmUpTask.close();
     clockStepTask.close();
+    restartTask.close();
     PrometheusRegistry.defaultRegistry.unregister(taskMetrics);
     PrometheusRegistry.defaultRegistry.unregister(standbyMetrics);
     statusMonitor.close();

@@ -9,10 +9,12 @@ import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -29,6 +31,9 @@ final class PartitionAssignment implements AutoCloseable {
   /** A sidecar gives way after it has been unable to read the source or to upload for this long. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Lets the other sidecars join an election before its winner resigns. */
+  private static final Duration JOIN_DELAY = Duration.ofSeconds(2);
+
   private record Lease(Term term, Stopwatch age) {}
 
   private final Map<GroupId, Lease> leases = new ConcurrentHashMap<>();
@@ -36,6 +41,9 @@ final class PartitionAssignment implements AutoCloseable {
   private final MetadataClient metadata;
   private final String processName;
   private final Map<GroupId, Candidate> candidates = new HashMap<>();
+  private final Set<GroupId> sharedGroups = new HashSet<>();
+  private final Stopwatch sharingAge = Stopwatch.createStarted();
+  private Set<String> sharingSidecars = Set.of();
   private boolean isClosed;
   private volatile Supplier<Map<String, Duration>> uploadAges = Map::of;
 
@@ -78,6 +86,37 @@ final class PartitionAssignment implements AutoCloseable {
 
   void monitorUploads(Supplier<Map<String, Duration>> ages) {
     uploadAges = ages;
+  }
+
+  /**
+   * Gives up the groups above an even share. It gives up each group once for each set of sidecars,
+   * so a sidecar that is live but cannot read does not get its share again and again.
+   */
+  synchronized void shareGroups(Set<String> liveSidecars) {
+    if (!liveSidecars.equals(sharingSidecars)) {
+      sharingSidecars = liveSidecars;
+      sharedGroups.clear();
+      sharingAge.reset().start();
+    }
+    if (liveSidecars.isEmpty() || sharingAge.elapsed().compareTo(JOIN_DELAY) < 0) {
+      return;
+    }
+    Map<GroupId, Lease> held = new TreeMap<>(leases);
+
+    if (held.size() > Math.ceilDiv(candidates.size(), liveSidecars.size())) {
+      held.entrySet().stream()
+          .filter(
+              entry ->
+                  !sharedGroups.contains(entry.getKey())
+                      && entry.getValue().age().elapsed().compareTo(JOIN_DELAY) > 0)
+          .findFirst()
+          .ifPresent(
+              entry -> {
+                sharedGroups.add(entry.getKey());
+                leases.remove(entry.getKey());
+                entry.getValue().term().resignLeadership();
+              });
+    }
   }
 
   /** Rejoins the elections behind the other sidecars if this one has stalled for every task. */

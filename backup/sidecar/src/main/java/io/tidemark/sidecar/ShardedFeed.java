@@ -25,6 +25,9 @@ import io.tidemark.api.source.ShardDirectory;
 import io.tidemark.api.source.ShardedSource;
 import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.topology.Membership;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import java.time.Duration;
@@ -81,6 +84,13 @@ final class ShardedFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
             .filter(shard -> !shard.isRemovedAt(afterTs))
             .collect(Collectors.toUnmodifiableMap(Shard::group, shard -> shard));
     assignment.updateElections(Sets.union(shardsByGroup.keySet(), Set.of(ShardDirectory.GROUP)));
+    Membership membership = metadata.getMembership();
+    Set<String> liveNames = membership.readLiveNames();
+    assignment.shareGroups(
+        membership.getCachedMembers(MemberRole.NODE).stream()
+            .map(Member::name)
+            .filter(liveNames::contains)
+            .collect(Collectors.toSet()));
   }
 
   private ShardDirectory readDirectory(long afterTs) {

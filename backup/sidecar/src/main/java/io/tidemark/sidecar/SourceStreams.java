@@ -11,6 +11,7 @@ import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.registry.task.HistoryGap;
 import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
@@ -253,7 +254,9 @@ final class SourceStreams {
   static void failTask(TaskRegistry registry, TaskRecord task, HistoryUnavailableException cause) {
     registry.failTask(
         task.getIncarnation(),
-        "the source has lost history that the task needs: %s; start a new task"
-            .formatted(cause.getMessage()));
+        cause.permitsRestart()
+            ? HistoryGap.formatFailure(String.valueOf(cause.getMessage()))
+            : "the source has lost history that the task needs: %s; start a new task"
+                .formatted(cause.getMessage()));
   }
 }

@@ -40,11 +40,16 @@ class MonitoringIT {
   private static final Path MONITORING_DIRECTORY = Path.of("../..", "deploy", "monitoring");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  /** These exist only with TLS, during a stall under load, or after an error or a move. */
+  /**
+   * These exist only with TLS or an adapter, during a stall under load, or after an error or a
+   * move.
+   */
   private static final Set<String> CONDITIONAL_METRICS =
       Set.of(
           "tidemark_tls_certificate_expiry_timestamp_seconds",
           "tidemark_task_backlog_remaining_seconds",
+          "tidemark_task_source_log_remaining_seconds",
+          "tidemark_task_restart_timestamp_seconds",
           "tidemark_node_kv_errors_total",
           "tidemark_rpc_relayed_links",
           "tidemark_node_moves_total");

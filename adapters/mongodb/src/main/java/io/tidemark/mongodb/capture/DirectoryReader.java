@@ -142,7 +142,7 @@ record DirectoryReader(Deployment deployment) {
     RawElement body = operation.getField("o");
     if (type.equals("c") && body.getFirstField().hasName("applyOps")) {
       if (body.findField("prepare") != null || body.findField("partialTxn") != null) {
-        throw new HistoryUnavailableException(
+        throw HistoryUnavailableException.ofDiscardedLog(
             "a prepared or multi-entry transaction changes config.shards");
       }
       body.getFirstField()

@@ -43,7 +43,7 @@ public final class MongoSource implements ShardedSource {
       return read.get();
     } catch (UnavailableException e) {
       if (e.getCause() instanceof MongoException cause && cause.getCode() == SNAPSHOT_TOO_OLD) {
-        throw new HistoryUnavailableException(requireNonNull(e.getMessage()));
+        throw HistoryUnavailableException.ofDiscardedLog(requireNonNull(e.getMessage()));
       }
       throw e;
     }

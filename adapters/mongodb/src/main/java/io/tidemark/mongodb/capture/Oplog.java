@@ -76,7 +76,7 @@ record Oplog(ReplicaSet replicaSet) {
   }
 
   HistoryUnavailableException createRolloverError(long timestamp) {
-    return new HistoryUnavailableException(
+    return HistoryUnavailableException.ofDiscardedLog(
         "the oplog of %s no longer has cluster time %s"
             .formatted(replicaSet, formatClusterTime(timestamp)));
   }

@@ -90,7 +90,7 @@ final class OplogReader implements CommitReader {
       if (e.getCause() instanceof MongoException) {
         throw e;
       }
-      throw new HistoryUnavailableException(
+      throw HistoryUnavailableException.ofDiscardedLog(
           "the oplog of %s cannot be followed past cluster time %s: %s"
               .formatted(
                   oplog.get().replicaSet(),

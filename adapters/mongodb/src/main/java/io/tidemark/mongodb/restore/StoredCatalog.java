@@ -145,14 +145,17 @@ public final class StoredCatalog {
                 && isSelected.test(StoredCollection.toClientNamespace(namespace));
     Map<String, StoredCollection> collections = new TreeMap<>();
     Set<ByteString> routedUuids = new HashSet<>();
+    Map<String, ByteString> droppedUuids = new HashMap<>();
     for (BsonDocument entry : routingDocuments.get(Namespaces.COLLECTIONS)) {
-      boolean isDropped = hasFlag(entry, MongoMergeOperator.DROPPED_FIELD);
-      // An unsharded collection can leave the routing table and stay on its database's primary.
-      if (!isDropped || !hasFlag(entry, "unsplittable")) {
+      String namespace = getText(entry, "_id");
+      if (!hasFlag(entry, MongoMergeOperator.DROPPED_FIELD)) {
         routedUuids.add(getUuid(entry));
-      }
-      if (!isDropped && isRestored.test(getText(entry, "_id"))) {
-        collections.put(getText(entry, "_id"), resolveRoutedCollection(entry));
+        if (isRestored.test(namespace)) {
+          collections.put(namespace, resolveRoutedCollection(entry));
+        }
+      } else if (!hasFlag(entry, "unsplittable")) {
+        // Only an unsharded collection can leave the routing table and stay on the primary shard.
+        droppedUuids.put(namespace, getUuid(entry));
       }
     }
     for (GroupId group : catalogRecords.rowKeySet()) {
@@ -163,6 +166,7 @@ public final class StoredCatalog {
                 String namespace = getText(record, "ns");
                 if (isRestored.test(namespace)
                     && !routedUuids.contains(uuid)
+                    && !uuid.equals(droppedUuids.get(namespace))
                     && isPrimary(group, namespace)) {
                   collections.putIfAbsent(
                       namespace, createCollection(namespace, uuid, Set.of(group), null));

@@ -60,18 +60,8 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
           .checkNoEncryptedIncarnation(
               spec.name(), "pass --encryption-keyset, or choose another task name or --storage");
     }
-    keyset.ifPresent(new KeyRecordStore(storage.store(), storage.getLayout())::createRecord);
-
     CheckpointStore checkpointStore = storage.openCheckpointStore();
-    Checkpoint checkpoint =
-        checkpointStore.createCheckpoint(
-            new TaskDescriptor(
-                spec.name(),
-                spec.incarnation(),
-                context.metadata().getClusterId(),
-                spec.startTs(),
-                Optional.ofNullable(spec.retention()),
-                keyset.isPresent()));
+    Checkpoint checkpoint = createObjects(storage, keyset);
     if (checkpoint.getState() == CheckpointState.REMOVED) {
       throw new InvalidInputException(
           "incarnation %s has been removed".formatted(spec.incarnation()));
@@ -90,6 +80,37 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
       abandonCheckpoint(checkpointStore, checkpoint.task());
       throw e;
     }
+  }
+
+  /** Starts {@code spec} in the place of a failed incarnation, after {@code beforeRegistration}. */
+  void replaceTask(IncarnationId failed, TaskSpec spec, Runnable beforeRegistration) {
+    // A dry run, so that a refused attempt leaves nothing in storage.
+    var _ = context.getRegistry().readState().replaceTask(failed, spec);
+    TaskStorage storage = context.storages().getStorage(spec);
+    Checkpoint checkpoint = createObjects(storage, storage.loadEncryption().findKeyset());
+    try {
+      beforeRegistration.run();
+      context.getRegistry().replaceTask(failed, spec);
+    } catch (InvalidInputException e) {
+      abandonCheckpoint(storage.openCheckpointStore(), checkpoint.task());
+      throw e;
+    }
+  }
+
+  private Checkpoint createObjects(TaskStorage storage, Optional<Keyset> keyset) {
+    TaskSpec spec = storage.spec();
+    keyset.ifPresent(new KeyRecordStore(storage.store(), storage.getLayout())::createRecord);
+
+    return storage
+        .openCheckpointStore()
+        .createCheckpoint(
+            new TaskDescriptor(
+                spec.name(),
+                spec.incarnation(),
+                context.metadata().getClusterId(),
+                spec.startTs(),
+                Optional.ofNullable(spec.retention()),
+                keyset.isPresent()));
   }
 
   /**

@@ -10,11 +10,15 @@ import io.tidemark.api.proto.TaskOwnerGrpc;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskReference;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.diagnosis.SourceDiagnosis;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.watchdog.TermWatchdog;
+import io.tidemark.registry.task.GapRecords;
+import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +41,14 @@ public final class OwnerService extends TaskOwnerGrpc.TaskOwnerImplBase
   private final CoordinatorContext context;
   private final HeapMonitor heapMonitor;
   private final TermWatchdog watchdog;
+  private final GapRecords gaps;
   private volatile @Nullable OwnerTerm currentTerm;
 
   public OwnerService(CoordinatorContext context, TermWatchdog watchdog, HeapMonitor heapMonitor) {
     this.context = context;
     this.heapMonitor = heapMonitor;
     this.watchdog = watchdog;
+    gaps = new GapRecords(context.metadata());
   }
 
   @Override
@@ -62,7 +68,28 @@ public final class OwnerService extends TaskOwnerGrpc.TaskOwnerImplBase
 
   @Override
   public void getTaskProgress(TaskReference task, StreamObserver<TaskProgress> observer) {
-    RpcErrors.sendResponse(observer, () -> getDriver(task).reportProgress());
+    RpcErrors.sendResponse(observer, () -> addSourceState(task, getDriver(task).reportProgress()));
+  }
+
+  private TaskProgress addSourceState(TaskReference task, TaskProgress progress) {
+    return context
+        .getRegistry()
+        .getCachedState()
+        .findTask(new IncarnationId(task.getIncarnation()))
+        .map(TaskRecord::spec)
+        .map(
+            spec ->
+                SourceDiagnosis.addSourceState(
+                    progress,
+                    spec,
+                    context.sourceStore().getLogWindows(),
+                    gaps.findCachedGap(spec),
+                    Instant.now()))
+        .orElse(progress);
+  }
+
+  public boolean isOwner() {
+    return currentTerm != null;
   }
 
   @Override

@@ -30,6 +30,8 @@ public record StatusDocument(
     List<NodeDocument> slowestNodes,
     List<UploadFailureDocument> uploadFailures,
     List<String> warnings,
+    List<SourceLogDocument> sourceLogs,
+    @Nullable GapDocument gap,
     String storageUrl,
     @Nullable String storageWarning,
     List<RangeDocument> ranges,
@@ -77,6 +79,16 @@ public record StatusDocument(
   /** The age of a node's oldest flushed watermark. */
   public record NodeDocument(String node, double lagSeconds) {}
 
+  /** How long a shard of the source keeps the log that the task still needs. */
+  public record SourceLogDocument(String shard, double remainingSeconds) {}
+
+  /** The times from {@code afterTs} to this incarnation's first, which are not restorable. */
+  public record GapDocument(String failedIncarnation, @JsonTimestamp long afterTs, String reason) {
+    static GapDocument of(TaskProgress.Gap gap) {
+      return new GapDocument(gap.getFailedIncarnation(), gap.getAfterTs(), gap.getReason());
+    }
+  }
+
   /** A node that cannot upload. */
   public record UploadFailureDocument(String node, String detail) {}
 
@@ -111,6 +123,10 @@ public record StatusDocument(
             .map(failure -> new UploadFailureDocument(failure.getNode(), failure.getDetail()))
             .toList(),
         progress.getWarningsList(),
+        progress.getSourceLogsList().stream()
+            .map(log -> new SourceLogDocument(log.getShard(), log.getRemainingSeconds()))
+            .toList(),
+        progress.hasGap() ? GapDocument.of(progress.getGap()) : null,
         status.getStorageUrl(),
         status.hasStorageWarning() ? status.getStorageWarning() : null,
         status.getRangesList().stream().map(RangeDocument::of).toList(),

@@ -81,6 +81,13 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
                     "1 for each reason that holds the checkpoint back",
                     labels.add("reason", formatLabel(reason)),
                     1));
+    if (task.getProgress().hasGap()) {
+      gauges.addPoint(
+          "tidemark_task_restart_timestamp_seconds",
+          "Unix time at which the task took a new base snapshot because its source had discarded history",
+          labels,
+          Timestamps.toMillis(task.getStartTs()) / 1000.0);
+    }
     if (task.hasProgress()) {
       addProgress(gauges, labels, task.getProgress());
     }
@@ -99,6 +106,13 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
           "Estimated time until the backlog fails the task",
           labels,
           backlog.getSecondsUntilLimit());
+    }
+    for (TaskProgress.SourceLog log : progress.getSourceLogsList()) {
+      gauges.addPoint(
+          "tidemark_task_source_log_remaining_seconds",
+          "Estimated time until a shard discards log that the task needs, if the checkpoint stalls",
+          labels.add("shard", log.getShard()),
+          log.getRemainingSeconds());
     }
     TaskProgress.Snapshot snapshot = progress.getSnapshot();
     if (snapshot.getRegionCount() > 0) {

@@ -105,6 +105,18 @@ public record RegistryState(
     return withEntries(Stream.concat(tasks.stream(), Stream.of(task)).toList(), restores);
   }
 
+  /** Removes a {@linkplain HistoryGap#isRestartable restartable} task, and adds its successor. */
+  public RegistryState replaceTask(IncarnationId failed, TaskSpec successor) {
+    if (findTask(successor.incarnation()).isPresent()) {
+      return this;
+    }
+    if (findTask(failed).filter(HistoryGap::isRestartable).isEmpty()) {
+      throw new InvalidInputException(
+          "incarnation %s does not wait for a restart".formatted(failed));
+    }
+    return setIntent(failed, TaskIntent.REMOVE).registerTask(successor);
+  }
+
   /**
    * Adds the task that continues the backup of an active restore. The caller has checked that all
    * data is loaded, and lets the ranges serve only afterward.

@@ -127,6 +127,10 @@ public final class TaskRegistry {
         state -> state.recoverIntent(incarnation, storedIntent, storedVersion));
   }
 
+  public void replaceTask(IncarnationId failed, TaskSpec successor) {
+    document.updateValue(state -> state.replaceTask(failed, successor));
+  }
+
   @CanIgnoreReturnValue
   public RegistryState failTask(IncarnationId incarnation, String reason) {
     return document.updateValue(state -> state.failTask(incarnation, reason));

@@ -14,6 +14,7 @@ import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.read.StateStream;
 import io.tidemark.restore.sort.SortResources;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,10 +22,11 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A time of a backup, and the state that a {@link LogicalAdapter} finds in it. */
 public record LogicalPoint<S extends LogicalState>(
-    RecoveryPoint point, S state, SortResources resources) {
+    RecoveryPoint point, RecoveryTarget requested, S state, SortResources resources) {
   /** Returns empty unless an adapter on the class path recognizes the backup. */
   public static Optional<LogicalPoint<?>> findPoint(
       RecoveryPoint point,
@@ -83,6 +85,7 @@ public record LogicalPoint<S extends LogicalState>(
             state ->
                 new LogicalPoint<>(
                     new RecoveryPoint(point.backup(), timestamp, point.ranges()),
+                    requested,
                     state,
                     resources));
   }
@@ -99,15 +102,23 @@ public record LogicalPoint<S extends LogicalState>(
     if (state.getRanges().isEmpty()) {
       return;
     }
-    new BackupReader(point.backup(), resources)
-        .exportState(
-            point.timestamp(),
-            state.getRanges(),
-            page -> {
-              List<Row> rows = new ArrayList<>(page.size());
-              page.forEach(change -> state.toLogicalRow(toRow(change)).ifPresent(rows::add));
-              return convertPage.apply(rows, page.isEmpty() ? Key.MINIMUM : page.getLast().key());
-            },
-            consumer);
+    Function<List<Change>, T> formatPage =
+        page -> {
+          List<Row> rows = new ArrayList<>(page.size());
+          page.forEach(change -> state.toLogicalRow(toRow(change)).ifPresent(rows::add));
+          return convertPage.apply(rows, page.isEmpty() ? Key.MINIMUM : page.getLast().key());
+        };
+    if (requested instanceof RecoveryTarget.LatestProvable) {
+      // Damage lowers that time, which is possible only before any page.
+      new BackupReader(point.backup(), resources)
+          .exportState(point.timestamp(), state.getRanges(), formatPage, consumer);
+    } else {
+      new StateStream<>(
+              new RecoveryPoint(point.backup(), point.timestamp(), state.getRanges()),
+              resources,
+              formatPage,
+              consumer)
+          .exportState(_ -> {});
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -62,6 +63,11 @@ public interface SourceStore extends AutoCloseable {
    */
   default List<ClockStep> readClockSteps() {
     return List.of();
+  }
+
+  /** Returns how long each shard keeps a log entry, by its name, if that is known. Does no I/O. */
+  default Map<String, Duration> getLogWindows() {
+    return Map.of();
   }
 
   /** Returns the faults of the store that stall no task, for their status. Does no I/O. */

@@ -3,22 +3,29 @@ package io.tidemark.cli.backup;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.ShardedSource;
 import io.tidemark.api.store.ClientAdapter;
 import io.tidemark.api.store.ShardedAdapter;
 import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.task.StatusFormatter;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.registry.task.GapRecords;
+import io.tidemark.registry.task.HistoryGap;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.TaskSpec;
@@ -30,6 +37,7 @@ import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.storage.StorageUrl;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,7 +53,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "start",
     description = {
-      "Back up a store that an adapter connects, such as etcd, continuously from this machine.",
+      "Back up a store that an adapter connects, such as etcd or MongoDB, continuously from this machine.",
       "Starts the backup's processes in the background and the task, and returns when the current time is restorable. Run it again with the same options after a reboot."
     },
     footer = {
@@ -115,12 +123,17 @@ final class BackupStartCommand extends BaseCommand {
     try (var client = TaskAdminClient.connect(cluster.loadConfig())) {
       Optional<TaskSpec> existing =
           startTaskIfAbsent(
-              () -> findTask(cluster.loadConfig()),
+              () -> findTask(cluster.loadConfig()).map(TaskRecord::spec),
               () -> client.startTask(createOptions(), REQUEST_TIMEOUT));
       // An existing task keeps running even if this command's options are refused.
       cluster.detachProcesses();
       existing.ifPresent(this::checkSameOptions);
-      long checkpointTs = waitForCheckpoint(client);
+      enableRestarts(cluster.loadConfig());
+      long checkpointTs = waitThroughRestarts(client, cluster.loadConfig());
+      TaskProgress progress = client.getTaskStatus(task).getProgress();
+      if (progress.hasGap()) {
+        printProgress("Warning: " + StatusFormatter.formatGap(progress.getGap()));
+      }
       printResult(
           new Result(task.value(), checkpointTs, cluster.getConfigFile()),
           """
@@ -165,8 +178,41 @@ final class BackupStartCommand extends BaseCommand {
     }
   }
 
+  private void enableRestarts(ClusterConfig config) {
+    try (MetadataClient metadata = MetadataClient.connect(config)) {
+      TaskRegistry.of(metadata)
+          .readState()
+          .findTask(task)
+          .map(TaskRecord::spec)
+          .ifPresent(new GapRecords(metadata)::enableRestarts);
+    }
+  }
+
+  /** A task whose source discarded history while the processes were down fails and restarts now. */
+  private long waitThroughRestarts(TaskAdminClient client, ClusterConfig config) {
+    var waitTime = Stopwatch.createStarted();
+    while (true) {
+      Optional<IncarnationId> incarnation = findTask(config).map(TaskRecord::getIncarnation);
+      try {
+        return waitForCheckpoint(
+            client, timeout.minus(waitTime.elapsed().truncatedTo(ChronoUnit.SECONDS)));
+      } catch (TidemarkException e) {
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+        if (waitTime.elapsed().compareTo(timeout) >= 0
+            || findTask(config)
+                .filter(
+                    found ->
+                        HistoryGap.isRestartable(found)
+                            || !incarnation.equals(Optional.of(found.getIncarnation())))
+                .isEmpty()) {
+          throw e;
+        }
+      }
+    }
+  }
+
   /** A stall that needs the operator must not stay hidden until the timeout. */
-  private long waitForCheckpoint(TaskAdminClient client) {
+  private long waitForCheckpoint(TaskAdminClient client, Duration remainingTime) {
     var waitTime = Stopwatch.createStarted();
     PeriodicTask.Action printBlocker =
         () -> {
@@ -181,7 +227,7 @@ final class BackupStartCommand extends BaseCommand {
           }
         };
     try (var _ = PeriodicTask.start("print-blocker", PROGRESS_INTERVAL, printBlocker)) {
-      return client.waitForCheckpoint(task, OptionalLong.empty(), timeout);
+      return client.waitForCheckpoint(task, OptionalLong.empty(), remainingTime);
     }
   }
 
@@ -213,9 +259,9 @@ final class BackupStartCommand extends BaseCommand {
         .version();
   }
 
-  private Optional<TaskSpec> findTask(ClusterConfig config) {
+  private Optional<TaskRecord> findTask(ClusterConfig config) {
     try (MetadataClient metadata = MetadataClient.connect(config)) {
-      return TaskRegistry.of(metadata).readState().findTask(task).map(TaskRecord::spec);
+      return TaskRegistry.of(metadata).readState().findTask(task);
     }
   }
 

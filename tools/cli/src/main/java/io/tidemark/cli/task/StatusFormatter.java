@@ -21,7 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** Formats task status for a terminal. */
-final class StatusFormatter {
+public final class StatusFormatter {
   private static final int MAX_LISTED_RANGES = 3;
 
   private StatusFormatter() {}
@@ -102,6 +102,14 @@ final class StatusFormatter {
     if (progress.hasBacklog()) {
       fields.addRow("Backlog:", formatBacklog(progress.getBacklog()));
     }
+    for (TaskProgress.SourceLog log : progress.getSourceLogsList()) {
+      fields.addRow(
+          "Log left:",
+          formatSeconds(log.getRemainingSeconds()) + " on " + escapeText(log.getShard()));
+    }
+    if (progress.hasGap()) {
+      fields.addRow("Gap:", formatGap(progress.getGap()));
+    }
     for (TaskProgress.UploadFailure failure : progress.getUploadFailuresList()) {
       fields.addRow("Cannot upload:", failure.getNode() + ": " + escapeText(failure.getDetail()));
     }
@@ -109,6 +117,14 @@ final class StatusFormatter {
     return task.getBlockersCount() == 0
         ? fields.toString()
         : fields + "\n\n" + formatBlockers(task);
+  }
+
+  public static String formatGap(TaskProgress.Gap gap) {
+    return "No time after %s and before this incarnation's base snapshot is restorable: %s. Incarnation %s has the earlier times."
+        .formatted(
+            Timestamps.format(gap.getAfterTs()),
+            escapeText(gap.getReason()),
+            gap.getFailedIncarnation());
   }
 
   /** Lists the ranges that share a cause under one heading. */
