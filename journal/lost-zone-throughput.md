@@ -29,6 +29,11 @@ These are single runs on a shared machine.
 |---|---|---|---|
 | 0.6.0 | 69% | 2.8 | 4.5 s |
 | Fixes 1 and 3 (8d9c67d4) | 91% | 2.7 | 0.36 s |
+| The first version of fix 2 (281cadbb), on a busier machine | 80% | 1.3 | 0.46 s |
+| All three | 101% | 4.2 | 0.38 s |
+
+**The first pipeline halved the key's rate.** The client learned of a contended key only from a conflict. The early line met its predecessor's lock, found it committed a Raft round later,
+resolved it and succeeded, so the key was never shared. The client now learns from every lock.
 
 ## What remains
 The delay was injected. Why Raft rounds doubled at full size was not shown; two thirds of the nodes then lead all groups, and each entry needs the only remaining follower.

@@ -27,7 +27,7 @@ timestamps after each batch instead of 1. `shared-locks.pml` fails with a shorte
 
 An application must call `markBlind()`. Inferring it from the absence of reads would lose updates in a program that reads through a separate snapshot and relies on the conflict.
 
-The client does not know the hot key at first. It remembers each key that has caused a conflict, and makes the one that it writes most often the primary.
+The client does not know the hot key at first. It remembers each key on which it has met a lock or a conflict, and makes the one that it writes most often the primary.
 
 ## What failed
 - **An exclusive writer starved.** Wait-die lets it wait for younger locks, and new shared ones kept arriving. Every client's first write of a key is such a writer, so the commit p99 was 17 s
@@ -40,7 +40,8 @@ The client does not know the hot key at first. It remembers each key that has ca
 
 ## Results
 Three keys were offered 14 commits a second each, in a load of 70. This is one run on a shared machine: 99.6% committed, with a p50 of 0.167 s and a p99 of 0.29 s.
-Transactions without a hot key had the same p50.
+Transactions without a hot key had the same p50. One key that was offered 100 a second committed 98, with a p50 of 0.31 s, on a busier machine.
+Release 0.6.0 reached 8.4 with six clients.
 
 ## Costs and what remains
 - A blind prewrite or commit that meets a newer version scans the key's history back to its own timestamp.

@@ -8,9 +8,10 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The keys on which this client has had a conflict, and how often it has written each since. Only
- * the primary lock of a blind transaction is shared, so the most written one becomes the primary.
- * Entries do not expire, because a key that is shared causes no further conflicts. Thread-safe.
+ * The keys on which this client has met a lock or a conflict, and how often it has written each
+ * since. Only the primary lock of a blind transaction is shared, so the most written one becomes
+ * the primary. Entries do not expire, because a key that is shared causes no further conflicts.
+ * Thread-safe.
  */
 final class ContendedKeys {
   private static final long MAX_HEAP_BYTES = 4 << 20;

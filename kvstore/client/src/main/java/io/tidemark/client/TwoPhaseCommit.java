@@ -132,7 +132,7 @@ final class TwoPhaseCommit {
         KeyedRequest.createBatched(
             batch -> buildPrewrite(batch, primaryGroup, prewritePriority),
             writes::getSerializedSize);
-    LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs, prewritePriority);
+    LockHandler lockHandler = createLockHandler(prewritePriority);
     List<LogPosition> positions = new ArrayList<>();
     for (KvDispatcher.Reply reply :
         context.dispatcher().executeRequest(request, keys, lockHandler, deadline)) {
@@ -152,6 +152,17 @@ final class TwoPhaseCommit {
     prewritePositions = positions;
     prewriteStartTs = requestTs;
     prewriteEndTs = context.timestamps().estimateCurrentTs();
+  }
+
+  /** A lock shows contention even if it has ended by the time of its check, without a conflict. */
+  private LockHandler createLockHandler(AttemptPriority prewritePriority) {
+    LockHandler handler = context.lockResolver().createWriteHandler(startTs, prewritePriority);
+    return (group, locks, deadline) -> {
+      if (isBlind) {
+        locks.forEach(lock -> context.contendedKeys().recordConflict(Key.of(lock.getKey())));
+      }
+      handler.handleLocks(group, locks, deadline);
+    };
   }
 
   /**

@@ -168,6 +168,39 @@ class TransactionTest {
   }
 
   @Test
+  void blindTransactionChoosesAKeyThatWasLockedAsItsPrimary() {
+    Key hotKey = Key.ofUtf8("longer-hot-key");
+    var lock =
+        LockInfo.newBuilder()
+            .setKey(hotKey.toByteString())
+            .setPrimaryKey(hotKey.toByteString())
+            .setPrimaryGroup(1)
+            .setStartTs(1);
+    cluster.scriptResults(
+        KvOperation::hasPrewrite, createError(KvError.Code.LOCKED, error -> error.addLocks(lock)));
+    cluster.scriptResults(
+        KvOperation::hasCheckTransaction,
+        FakeCluster.createStatus(TransactionStatus.State.COMMITTED, 2));
+
+    try (var client = cluster.connectClient(NO_RESENDS)) {
+      for (int count = 0; count < 2; count++) {
+        client
+            .runTransaction(
+                transaction -> {
+                  transaction.markBlind();
+                  transaction.delete(Key.ofUtf8("a"));
+                  transaction.delete(hotKey);
+                })
+            .checkCommitted();
+      }
+    }
+
+    assertThat(cluster.listOperations(KvOperation::hasCommit))
+        .map(operation -> operation.getCommit().getPrimaryKey().toStringUtf8())
+        .containsExactly("a", "longer-hot-key");
+  }
+
+  @Test
   void largePrewriteLeavesASilentNode() {
     cluster.handler = (node, operation) -> node.equals("first") ? null : createSuccess(operation);
     ByteString value = ByteString.copyFrom(new byte[1_000_000]);
