@@ -2,7 +2,7 @@
 """Measures the CPU time of a committed write on a new three-node cluster with many clients.
 
 It runs on any release from 0.6.0, and fails unless the store and its backup equal the clients'
-histories. The last line of the output is a JSON document. See docs/performance.md.
+histories. The last line of the output is a JSON document. See docs/benchmarks.md.
 """
 
 import argparse
