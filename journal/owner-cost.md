@@ -36,7 +36,7 @@ Each replacement failed a subscription, whose successor sent the full state agai
 That the real run had this cause is an inference from its symptoms; it was not repeated at full size.
 
 A process now lets its event loops handle all received data before it takes silence for a fault, and tests at most 128 connections at once.
-`PathSelectorTest.keepsAConnectionWhoseOwnEventLoopIsBusy` has the case. Decoding on other threads was rejected: it removes only this one source of a busy loop.
+`PathSelectorTest.keepsAConnectionWhoseOwnEventLoopIsBusy` has the case, and failed before the fix with four event loops. Decoding on other threads was rejected: it removes only this one source of a busy loop.
 
 ## A zone on one machine
 

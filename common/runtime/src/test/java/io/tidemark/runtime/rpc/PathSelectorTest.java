@@ -27,6 +27,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -122,10 +123,13 @@ class PathSelectorTest {
   void keepsAConnectionWhoseOwnEventLoopIsBusy() {
     var request = StringValue.of("busy");
     for (Executor eventLoop : Transport.CHANNEL_EVENT_LOOPS) {
-      eventLoop.execute(() -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3500)));
+      var busyPeriod =
+          CompletableFuture.runAsync(
+              () -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3500)), eventLoop);
       var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT);
       assertThat(ClientCalls.blockingUnaryCall(getTargetChannel(), ECHO, options, request))
           .isEqualTo(request);
+      busyPeriod.join();
     }
   }
 
