@@ -51,7 +51,11 @@ public record FileStager(
     FileIdentity file = transfers.getStagingArea().createFile(contents);
     try {
       FileLocation source = FileLocation.newBuilder().setFile(file).setNode(localNode).build();
-      transfers.offerFile(source, answeringNodes, replicas.size() / 2 + 1);
+      int quorumSize = replicas.size() / 2 + 1;
+      // On a saturated link leases time out, and the leader could not copy the file within one
+      // call.
+      transfers.offerFile(
+          source, answeringNodes.size() >= quorumSize ? answeringNodes : replicas, quorumSize);
       proposer.accept(source);
     } finally {
       transfers.getStagingArea().releaseFile(file);
