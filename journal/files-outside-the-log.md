@@ -83,6 +83,11 @@ With the log, its scan and sort took 2.5 for each GB of the whole backup, and co
 [not sorted](snapshot-restore.md), and the loader has no object for each row. Nothing here is a single large cause: 8 CPU-s/GB needs
 [prepared images](restore-images.md), and also a transfer by `sendfile`, which gRPC cannot do, and which would need its own port, TLS and identity checks.
 
+### A slow link
+
+With all processes behind one token bucket of 50 Mbit/s, as in an [earlier failure](bug-restore-over-slow-link.md), a restore of 2M records took 106 s and sent 595 MB, in one run
+without a repetition. The earlier design had taken 126 s and 716 MB for as many records.
+
 ## Moves
 
 A move uses the same transfer. After the restore above, six regions of 67 MB were moved to a group that had no file in their way, and then back onto their own
@@ -114,4 +119,4 @@ budget's pause overlap less.
 
 ## Not measured
 
-Real disks and networks, TLS, encryption, large values, and a slow link.
+Real disks and networks, TLS, encryption, large values, and a real power loss.

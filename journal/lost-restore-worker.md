@@ -24,6 +24,12 @@ The draft finished the new inputs only if the ledger still had files of a lost w
 ledger was cleared. The loads would then have omitted the records of the first worker, with a checksum that agreed with the target. It was found by reading, before any commit.
 Loads now start only with a set of workers for which that step has completed. `WorkerPoolTest` kills up to two of four workers at seeded calls, and checks that every slice sees every file.
 
+## On a cluster
+
+One of three nodes was killed early in the load of 2.2 GB, on four cores of a saturated machine. The old code read, proved and sorted a second time and the new code did not, and both
+had the same checksum. **Both took 48 s**, in one run each at different loads: with three nodes the lost share is a third, so the gain needs a larger cluster, which was not run.
+A node that was paused for 25 s was treated as lost, and that restore was exact too. After the kill, the node caught up by downloading the files of its missed entries.
+
 ## Costs
 
 - The command keeps the name of every file that it has scanned, and the records of joined locks.
