@@ -71,6 +71,8 @@ The other entries follow by topic.
 - [Timestamps went back without a clock step](bug-timestamp-bound-after-pause.md)
 - [One of five metadata servers stayed in its quorum after its address had moved](bug-moved-address-of-five-servers.md)
 - [One command as root, or a noexec temporary directory, made a backup unreadable](bug-root-and-noexec.md)
+- [A source version that was too low with several partitions](bug-source-version-of-partitions.md)
+- [A lookup that changed its map](bug-concurrent-offset-lookup.md)
 
 ## Testing
 
@@ -106,12 +108,20 @@ The other entries follow by topic.
 - [Measurements up to release 0.4.0](performance-0.4.0.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
 - [Partial failures: relays, and one rule for all leaders](partial-failures.md)
+- [The lag on cloud storage, and the wait for an upload group](cloud-lag.md)
+- [Storing locks from 10 ms](lock-age.md)
+- [Taking the groups from a node that lacks CPU time](starved-nodes.md)
+- [What a flush costs a node](flush-cost.md)
+- [MinIO's scanner sets the stall of a versioned bucket](minio-scanner.md)
 
 ## Coordinator
 
 - [The coordinator at 600,000 and 6 million regions](coordinator-scale.md)
 - [Many tasks and the owner's heap](task-memory.md)
 - [The time of a clean failover](failover-time.md)
+- [Dependencies between groups are listed only after a rejoin](dependencies-on-request.md)
+- [The owner's cost, its rebuild and the loss of a zone](owner-cost.md)
+- [What every node reads from ZooKeeper](metadata-reads.md)
 
 ## Restore and storage
 
@@ -133,6 +143,11 @@ The other entries follow by topic.
 - [Snapshots by the size of the log](snapshot-policy.md)
 - [One handle for a directory, and fencing without a lock](storage-handle.md)
 - [Keys, feeds, manifests and responses that were taken on trust](untrusted-inputs.md)
+- [SST files outside the Raft log](files-outside-the-log.md)
+- [A lost node costs a restore only its own share](lost-restore-worker.md)
+- [Ingestible images of a snapshot: measured, not built](restore-images.md)
+- [Keeping a read of the latest time quick](recent-logs.md)
+- [The Object Lock pass at full size](object-lock-pass.md)
 
 ## Incidents and other stores
 
@@ -142,6 +157,9 @@ The other entries follow by topic.
 - [Backing up a store without timestamps: etcd](other-stores.md)
 - [One incremental reader of the log](incremental-reader.md)
 - [One extension of the boundary, for stores like a sharded MongoDB](store-boundary.md)
+- [A rollback that costs what differs](rollback-from-the-log.md)
+- [A standby whose safety is in its groups](standby-design.md)
+- [Backing up a sharded MongoDB](mongodb.md)
 
 ## Cost of a write
 
@@ -154,6 +172,11 @@ The other entries follow by topic.
 - [What a write costs one replica](store-write-cost.md)
 - [Bounding the memory of indexes and filters](index-memory.md)
 - [A node's resident memory](node-memory.md)
+- [Clients send just before the node's entry](scheduled-sends.md)
+- [Sorted row buffers, a row cache, and followers that apply in batches](row-buffer.md)
+- [Blind writers share the lock of a hot key](shared-locks.md)
+- [Why a lost zone halved the throughput](lost-zone-throughput.md)
+- [A live client's locks no longer expire](live-client-locks.md)
 
 ## Running a cluster
 
