@@ -81,3 +81,25 @@ An outage that is longer than the source's log used to end the backup until an o
 
 A sidecar with more than an even share resigns one group at a time, and each group only once for each set of live sidecars. A fixed assignment by hash
 would hand a shard back to a sidecar that is live but cannot upload, every ten seconds.
+
+## Measurements
+
+`MongoBenchmark` ran three times on an otherwise idle machine with 32 AMD EPYC cores, with two shards of one member each and file storage. One run exceeded its limit of 150 s and printed nothing, so the table has the other two.
+
+| Quantity | Target | Runs |
+|---|---|---|
+| From a commit's acknowledgement to its publish, with 75 transfers/s and 15 migrations | p99 ≤ 1.5 s | p50 0.27 s in both; p99 0.48 and 0.47 s; at most 0.53 s |
+| Writes for each CPU second of the sidecars, from a backlog | ≥ 50,000 | Inserts of 260 bytes: 130,000 and 139,000. Updates, six times: 100,000 to 130,000. |
+| The servers' CPU for the backup, as a share of that for the writes | ≤ 3% | Inserts: 2.7% and 2.6%. Updates: 2.4% to 3.3%, with a median of 2.8%. |
+| A restore of 1 million documents with two indexes besides `_id` | 1.3 times as fast as `mongorestore` | 8.4 and 8.7 s. `mongorestore` into a collection that was sharded first: 28.7 and 29.6 s with its default of one worker, **7.0 and 7.4 s with eight.** |
+
+The cost to the source is CPU time for bulk writes, which are the cheapest; throughput itself was not compared. An idle backup costs the four servers 0.05 cores in all, because it flushes four times a second also without writes.
+
+**The restore misses its target against a tuned `mongorestore`.** The guess had been that large unordered batches would win, as they did by 1.5 times in the prototype on four cores. With 16 cores both programs take the same 35 s of the servers' CPU,
+and ours also starts a JVM, reads the catalog, and reads every document back. Those parts were not timed separately. Rows also arrive in the order of the source's shards, so a hashed key keeps only one target shard busy at a time;
+reading the shards' ranges side by side is the next thing to try.
+
+## Tests
+
+A test hung once in `reshardCollection`, because an earlier test had left a killed member down and an index build waits for every member. Moving a range back to its donor waits 15 minutes for the orphans, unless the first move had `waitForDelete`.
+Only release 8.3.7 was run. Release 8.0 lacks `rawData`, which the restore sends, and is refused.

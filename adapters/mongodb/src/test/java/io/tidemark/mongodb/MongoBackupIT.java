@@ -258,7 +258,8 @@ class MongoBackupIT {
                 Stream.of("agent-1", "agent-2")
                     .allMatch(name -> backup.readLog(name).contains("reads partition")));
 
-    servers.killServer(servers.findPrimaryPort("s0"));
+    int primaryPort = servers.findPrimaryPort("s0");
+    servers.killServer(primaryPort);
     backup.killProcess(sidecar);
     backup.listProcesses("coordinator").stream()
         .filter(process -> process.getString("name").getValue().equals(owner))
@@ -267,6 +268,8 @@ class MongoBackupIT {
     assertAccountsAreExact();
     assertThat(backup.runTask("status").parseJson().getString("owner").getValue())
         .isNotEqualTo(owner);
+    // A resharding builds indexes, which waits for every member.
+    servers.startServer(primaryPort);
     backup.runCluster("start-process " + sidecar.getString("name").getValue()).checkSuccess();
   }
 
