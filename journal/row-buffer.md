@@ -38,4 +38,5 @@ No run had data larger than memory, or lasted until history expired.
 ## Costs
 - The entry that fills a buffer writes about 3,500 ledger rows, and takes that much longer.
 - A follower's state is up to four more entries old. It gives older floors when it replaces an unreachable leader, and a new leader first applies them.
+- The cache answered a read of a damaged block correctly, so the replica did not notice the damage, and a test failed. A checkpoint now empties the replica's cache. That came after the measurements, whose runs had no checkpoint.
 - RocksDB reports a failed disk at the next batch, not at the next entry. The Raft log still reports it at once.

@@ -63,7 +63,7 @@ public final class RocksStorage implements Storage {
   private RocksDB database;
   private Map<Table, IngestionQueue> ingestionQueues;
   private Map<Table, RowBuffer> rowBuffers;
-  private long cacheNamespace;
+  private volatile long cacheNamespace;
 
   /**
    * Creates an empty database, and deletes whatever {@code directory} held.
@@ -254,6 +254,8 @@ public final class RocksStorage implements Storage {
   @Override
   public Runnable startCheckpoint(Path checkpointDirectory) {
     writeBufferedRows();
+    // Reads then reach the new files, so the cache does not hide their damage.
+    discardCachedRows(Table.LATEST);
     completeIngestion();
     RocksDB.LiveFiles files = RocksFiles.retainLiveFiles(database);
     return () ->
