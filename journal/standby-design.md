@@ -36,7 +36,7 @@ therefore cannot work. The standby's ranges have their own limit instead, one hi
 ## One reader
 
 The sketch had four to eight readers and a sequencer, with each group's leader collecting from every reader. One process that reads, proves and pushes is far less mechanism:
-no exchange, no reassignment, and one timeout. The groups, which do most of the work, still apply in parallel. The measurements below give the reader's share.
+no exchange, no reassignment, and one timeout. The groups, which do most of the work, still apply in parallel. Its limit is one node's network and cores, which has not been measured at full size.
 
 The merge of sorted blocks yields the newest version of a key first, and a replica needs the oldest first. Reversing each key's versions would need all of them in memory, so the reader
 inverts the timestamps before the merge.
@@ -51,6 +51,23 @@ The end reuses `OperationMachine`: a promotion is that operation's commit, and `
 
 A fence of the source uses the same replicated role as the standby. A restarted node also refuses writes from memory until it has read its tasks' checkpoints, because the fence can be replicated only
 once a group has a leader, and by then that leader serves.
+
+## Failback
+
+| Option | Why not, or why |
+|---|---|
+| A rollback to the promoted time | It writes at a new timestamp, above the successor's records, which the replicas would then drop |
+| Find the later writes in the changelog | Its cost follows the difference, but a fenced range would hold the changelog of its whole group, and of each group that it has left, for days |
+| **Scan the newest versions on each leader, and undo the later ones from the history** | Chosen. A fence holds only its own history, which cannot grow. The scan follows the data size, so a cluster whose groups have no later commit skips it. |
+
+The undo names its keys in the Raft entry. Paging inside the state machine would diverge, because replicas collect deletes at different times.
+
+## Mistakes
+
+- A read of the current state that stalled for longer than the lag was served at its own timestamp, ahead of the applied time, so the next read went back. Such reads now carry a flag.
+- A model that tested the promotion found that it ignored a task that had been removed and started again: it gave up published writes, and the source, which looks only at the incarnations that
+  it runs, was never fenced. The successor is now named in the later incarnations too, and their writes are given up only with `--to`.
+- Reopening the reader counted as progress, so a node with a bad link never resigned, and the blocker flickered.
 
 ## Not built
 

@@ -114,7 +114,7 @@ final class GroupState {
             this::commitRollbackWrite);
     standbyWriter =
         new StandbyWriter(
-            regions, fences, versions, locks, outgoingMoves, changelog, splitKeyFinder);
+            timestamps, regions, fences, versions, locks, outgoingMoves, changelog, splitKeyFinder);
     garbageCollector =
         new GarbageCollector(
             storage, timestamps, regions, fences.getRoles(), versions, outgoingMoves);

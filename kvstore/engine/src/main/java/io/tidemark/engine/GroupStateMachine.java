@@ -19,6 +19,8 @@ import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.LaterWritesRequest;
+import io.tidemark.api.proto.LaterWritesResponse;
 import io.tidemark.api.proto.ListRestoresResponse;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.LogPosition;
@@ -41,6 +43,7 @@ import io.tidemark.engine.proto.MovePosition;
 import io.tidemark.engine.proto.OutgoingMove;
 import io.tidemark.engine.proto.RollbackState;
 import io.tidemark.engine.proto.StreamState;
+import io.tidemark.engine.read.LaterWrites;
 import io.tidemark.engine.region.Region;
 import io.tidemark.engine.storage.PreparedRead;
 import io.tidemark.engine.storage.Storage;
@@ -256,6 +259,10 @@ public final class GroupStateMachine implements AutoCloseable {
   /** See {@link OutcomeStore#listStoredPins}. */
   public List<ForgetTransactionRequest> listStoredPins(long maxCommitTs, int limit) {
     return readInBulk(_ -> snapshot -> OutcomeStore.listStoredPins(snapshot, maxCommitTs, limit));
+  }
+
+  public LaterWritesResponse readLaterWrites(LaterWritesRequest request) {
+    return readInBulk(state -> LaterWrites.preparePage(state.regions, request));
   }
 
   public ListRestoresResponse listRestores() {

@@ -10,12 +10,17 @@ import static io.tidemark.engine.TestCommands.createRetention;
 import static io.tidemark.engine.TestCommands.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import io.tidemark.api.Change;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.proto.ChangeMessage;
 import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.LaterWritesRequest;
 import io.tidemark.api.proto.RangeRole;
 import io.tidemark.api.proto.RangeRole.Phase;
 import io.tidemark.api.proto.RoleStep;
 import io.tidemark.api.proto.StandbyWrite;
+import io.tidemark.api.proto.UndoKeys;
 import io.tidemark.engine.proto.BeginRestore;
 import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.EndRestore;
@@ -154,6 +159,87 @@ class StandbyTest extends GroupTestBase {
         createFence("second", Phase.SUPERSEDED), createFence("second", Phase.UNFENCED));
     group.moveRegion("y", other, 2020);
     other.assertError(createPrewrite(2030, "y", "y=2"), KvError.Code.RESTORING);
+  }
+
+  @Test
+  void fencedSourceKeepsTheHistoryThatARewindUndoes() throws IOException {
+    TestGroup source = openGroup(3, RANGE);
+    long commitTs = 2;
+    for (String write : List.of("a=1", "b=1", "c=1", "d=1", "a=2", "a=3", "b", "c=2", "e=1")) {
+      source.commitWrite(write, commitTs);
+      commitTs += 2;
+    }
+    source.applyCommands(
+        createRetention(9, 0),
+        createStep(createRole(Phase.SUPERSEDED).setId("fence")).build(),
+        createRetention(5000, 0));
+    source.machine().collectGarbage();
+    assertThat(
+            Stream.of(8, 9)
+                .map(
+                    timestamp ->
+                        source
+                            .applyCommands(
+                                createRangeStep(RoleStep.newBuilder().setInspectHistory(timestamp)))
+                            .getRole()
+                            .getHasHistory()))
+        .containsExactly(false, true);
+    List<ChangeMessage> later =
+        source
+            .machine()
+            .readLaterWrites(
+                LaterWritesRequest.newBuilder()
+                    .addRanges(RANGE.toMessage())
+                    .setAfterTs(SEED_TS)
+                    .build())
+            .getChangesList();
+    assertThat(TestGroup.formatChanges(Lists.transform(later, Change::fromMessage)))
+        .containsExactly("a=3@12", "b@14", "c=2@16", "e=1@18");
+
+    RangeRole.Builder rewind = createRole(Phase.STANDBY).setIsRewind(true);
+    Command undo =
+        createRangeStep(
+            RoleStep.newBuilder()
+                .setRole(rewind)
+                .setUndo(
+                    UndoKeys.newBuilder()
+                        .addAllKeys(Lists.transform(later, ChangeMessage::getKey))));
+    source.applyCommands(
+        undo,
+        createRangeStep(RoleStep.newBuilder().setRole(rewind).setFinishRewind(true)),
+        createWrite(10, 20, "c=3@11"),
+        undo);
+    assertThat(Stream.of("a", "b", "c", "d", "e").map(key -> source.readValue(key, 20)))
+        .containsExactly("2", "1", "3", "1", null);
+    assertThat(source.readValue("c", 10)).isEqualTo("1");
+
+    source.applyCommands(
+        createStep(rewind.setPhase(Phase.PROMOTED).setEndTs(6000)).build(),
+        createStep(createRole(Phase.SUPERSEDED).setId("fence")).build());
+    source.commitWrite("a=4", 6002);
+  }
+
+  @Test
+  void fenceLosesItsHistoryWithARegionFromAnUnfencedGroup() throws IOException {
+    TestGroup source = openGroup(3, RANGE);
+    TestGroup target = openGroup(4);
+    target.applyCommands(createStep(createRole(Phase.SUPERSEDED).setId("fence")).build());
+    source.applyCommands(createRetention(50, 0));
+    source.moveRegion("a", target, 60);
+    assertThat(
+            Stream.of(49, 50)
+                .map(
+                    timestamp ->
+                        target
+                            .applyCommands(
+                                createRangeStep(RoleStep.newBuilder().setInspectHistory(timestamp)))
+                            .getRole()
+                            .getHasHistory()))
+        .containsExactly(false, true);
+  }
+
+  private static Command createRangeStep(RoleStep.Builder step) {
+    return Command.newBuilder().setRoleStep(step.addRanges(RANGE.toMessage())).build();
   }
 
   private static RangeRole.Builder createRole(Phase phase) {

@@ -21,6 +21,7 @@ class DemoIT {
     JsonNode result = cli.run("demo", "--json").readJson();
 
     assertThat(result.get("restore_exact").booleanValue()).isTrue();
+    assertThat(result.get("promotion_exact").booleanValue()).isTrue();
     assertThat(directory).isDirectoryNotContaining(Files::isDirectory);
   }
 

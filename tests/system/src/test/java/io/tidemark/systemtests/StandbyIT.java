@@ -16,6 +16,7 @@ import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.standby.StandbyRegistry;
+import io.tidemark.runtime.text.Json;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import io.tidemark.testkit.history.ExpectedState;
@@ -23,6 +24,8 @@ import io.tidemark.testkit.history.HistoryWriter;
 import io.tidemark.testkit.workload.LedgerOptions;
 import io.tidemark.testkit.workload.LedgerResult;
 import io.tidemark.testkit.workload.LedgerWorkload;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,8 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Follows an encrypted backup under load and faults, and promotes the standby in each mode. Every
- * read of a standby is compared with the clients' history.
+ * Follows an encrypted backup under load and faults, promotes the standby in each mode, and fails
+ * back. Every read of a standby is compared with the clients' history.
  */
 class StandbyIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -95,6 +98,7 @@ class StandbyIT {
         .as("the state after a switchover at %d", promotedTs)
         .isEqualTo(readChecksum(first));
     takeOverLostCluster(second, third);
+    failBack(second, third);
   }
 
   /** Leaves {@code cluster} empty, after one stop and one detached promotion of a few keys. */
@@ -136,6 +140,9 @@ class StandbyIT {
               .orElseThrow()
               .name();
       standby.killProcess(reader);
+      recordRead(standby, client); // As after a loss of the metadata.
+      StandbyRegistry registry = StandbyRegistry.of(metadata);
+      registry.removeRecord(registry.readRecord().spec().id());
       recordRead(standby, client);
       standby.startProcess(reader);
       standby.waitUntilHealthy(reader);
@@ -187,6 +194,10 @@ class StandbyIT {
     runOnCluster(source, "task wait payments --until=now").assertSuccess();
     runOnCluster(standby, "standby wait --until=0").assertSuccess();
     String expectedChecksum = readChecksum(source);
+    source.killProcess("coordinator-1");
+    runOnCluster(source, "kv put lost 1").assertSuccess();
+    runOnCluster(source, "kv delete second").assertSuccess();
+    String lostChecksum = readChecksum(source);
     source.stopCluster();
 
     runOnCluster(standby, "standby promote --yes --lost-cluster=other")
@@ -201,13 +212,34 @@ class StandbyIT {
     assertThat(verified.get("checksum").asString()).isEqualTo(readChecksum(standby));
 
     source.startCluster();
-    assertThat(readChecksum(source)).isEqualTo(expectedChecksum);
+    assertThat(readChecksum(source)).isEqualTo(lostChecksum);
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
             () ->
                 runOnCluster(source, "kv delete unused/1")
                     .assertFailure(ExitCode.FAILURE, "successor"));
+  }
+
+  /** The first cluster has no later write, and follows two generations. The second has some. */
+  private void failBack(LocalCluster second, LocalCluster current) throws IOException {
+    Path unchangedFile = directory.resolve("unchanged");
+    Path lostFile = directory.resolve("lost");
+    startStandby(first, "--rewind", "--save-changes=" + unchangedFile);
+    startStandby(second, "--rewind", "--save-changes=" + lostFile);
+    startStandby(second, "--rewind", "--save-changes=" + lostFile);
+    assertThat(unchangedFile).isEmptyFile();
+    assertThat(Files.readAllLines(lostFile))
+        .map(Json.MAPPER::readTree)
+        .map(line -> line.get("key").asString() + "=" + line.get("value"))
+        .contains("lost=\"1\"", "second=null");
+
+    runOnCluster(second, "standby wait --until=0").assertSuccess();
+    promoteStandby(second, "--source-cluster=" + current.getConfigFile());
+    assertThat(readChecksum(second)).isEqualTo(readChecksum(current));
+    runOnCluster(second, "kv put back 1").assertSuccess();
+    runOnCluster(first, "standby wait --until=now").assertSuccess();
+    assertThat(readChecksum(first)).isEqualTo(readChecksum(second));
   }
 
   private void startStandby(LocalCluster cluster, String... options) {

@@ -2,6 +2,7 @@ package io.tidemark.catalog.window;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.archive.BackupLayout;
@@ -14,7 +15,9 @@ import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -47,6 +50,36 @@ public record Succession(ObjectStore store, BackupLayout layout, Encryption encr
       throw new InvalidInputException(
           "cluster '%s' is already the successor of incarnation %s, and continues it as incarnation %s. If that cluster is lost, use that incarnation, or add --replace-successor %3$s"
               .formatted(other.get().clusterId(), layout.incarnation(), other.get().id()));
+    }
+  }
+
+  /** Lists the readable incarnations that the same cluster has started after this one. */
+  public List<Checkpoint> listLaterIncarnations() {
+    var catalog = new BackupCatalog(store);
+    TaskDescriptor task = catalog.readCheckpoint(layout).task();
+    List<Checkpoint> later = new ArrayList<>();
+    for (BackupLayout other : catalog.listIncarnations(layout.task())) {
+      try {
+        later.add(catalog.readCheckpoint(other));
+      } catch (
+          DamagedBackupException _) { // Damage to another incarnation must not prevent a recovery.
+      }
+    }
+    later.removeIf(
+        other ->
+            !other.task().clusterId().equals(task.clusterId())
+                || other.task().startTs() <= task.startTs());
+    return later;
+  }
+
+  /**
+   * Names the successor in those incarnations too, because a lost cluster looks only at its own.
+   */
+  public void fenceLaterIncarnations(IncarnationId child, String clusterId) {
+    for (Checkpoint later : listLaterIncarnations()) {
+      var _ =
+          new Succession(store, new BackupLayout(layout.task(), later.getIncarnation()), encryption)
+              .tryRecordSuccessor(child, clusterId, Optional.empty());
     }
   }
 

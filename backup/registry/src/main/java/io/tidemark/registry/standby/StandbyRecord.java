@@ -82,7 +82,10 @@ public record StandbyRecord(
 
   /** Records that every range has reached {@code timestamp}, which ends the seeding. */
   public StandbyRecord recordApplied(long timestamp) {
-    return withTimes(Math.max(assignedTs, timestamp), Math.max(appliedTs, timestamp), null)
+    return withTimes(
+            Math.max(assignedTs, timestamp),
+            Math.max(appliedTs, timestamp),
+            timestamp > appliedTs ? null : blocker)
         .withPhase(phase == Phase.SEEDING ? Phase.FOLLOWING : phase);
   }
 

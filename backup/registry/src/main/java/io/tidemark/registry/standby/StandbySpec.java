@@ -4,6 +4,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.restore.StandbyStore;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.registry.task.RestoreReservation;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param keysetPath the path of the keyset on every node, or null for no encryption
  * @param hasAllRanges whether {@code ranges} are all of the task's
  * @param delay how far the standby stays behind the clock
+ * @param rewind null unless the ranges are those of a former source
  */
 public record StandbySpec(
     String id,
@@ -26,9 +28,35 @@ public record StandbySpec(
     boolean hasAllRanges,
     Duration delay,
     IncarnationId seedIncarnation,
-    long seedTs) {
+    long seedTs,
+    @Nullable Rewind rewind) {
+  /** Records that {@code savedFile} durably has what the rewind discards. */
+  public record Rewind(StandbyStore.RewindKind kind, String savedFile) {}
+
+  public StandbySpec withRewind(Rewind newRewind, IncarnationId incarnation, long timestamp) {
+    return new StandbySpec(
+        id,
+        storageUrl,
+        task,
+        keysetPath,
+        ranges,
+        hasAllRanges,
+        delay,
+        incarnation,
+        timestamp,
+        newRewind);
+  }
+
+  public static StandbySpec decodeSettings(byte[] settings) {
+    return DocumentCodec.decodeDocument("of the groups' standby", settings, StandbySpec.class);
+  }
+
+  public byte[] encodeSettings() {
+    return DocumentCodec.encodeDocument(id, this);
+  }
+
   public StandbyStore.Standby toStandby() {
-    return new StandbyStore.Standby(id, ranges, seedTs);
+    return new StandbyStore.Standby(id, ranges, seedTs, rewind != null);
   }
 
   public RestoreReservation toReservation() {

@@ -38,9 +38,11 @@ public record Takeover(@Nullable String lostClusterId, @Nullable String replaced
     if (lostClusterId != null) {
       Succession.checkLostCluster(task, lostClusterId);
     } else if (lifecycle.state() != CheckpointState.REMOVED
-        || lifecycle.endCause().equals(Optional.of(EndCause.REPAIR))) {
+        || lifecycle.endCause().equals(Optional.of(EndCause.REPAIR))
+        || openSuccession(parent).listLaterIncarnations().stream()
+            .anyMatch(later -> later.getState() != CheckpointState.REMOVED)) {
       throw new InvalidInputException(
-          "cluster '%s' may still run incarnation %s, and --continue-backup makes it read-only. If it is lost, add --lost-cluster %1$s; in a drill, omit --continue-backup"
+          "cluster '%s' may still run incarnation %s or a later one, and --continue-backup makes it read-only. If it is lost, add --lost-cluster %1$s; in a drill, omit --continue-backup"
               .formatted(task.clusterId(), task.incarnation()));
     }
   }
@@ -56,6 +58,9 @@ public record Takeover(@Nullable String lostClusterId, @Nullable String replaced
                     new InvalidInputException(
                         "another cluster has just become the successor of incarnation "
                             + point.backup().layout().incarnation()));
+    if (lostClusterId != null) {
+      openSuccession(point.backup()).fenceLaterIncarnations(child, clusterId);
+    }
     if (!(target instanceof RecoveryTarget.At)
         && ended.getBaselineTs() > point.backup().getCheckpointTs()) {
       throw new CheckpointAdvancedException();

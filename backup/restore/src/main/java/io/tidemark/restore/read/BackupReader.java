@@ -14,6 +14,7 @@ import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.api.source.VersionRecords;
+import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.catalog.Backup;
@@ -276,6 +277,29 @@ public final class BackupReader {
         ranges,
         new TreeSet<>(),
         scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS));
+  }
+
+  /**
+   * Passes the writes of another origin to {@code consumer} once each, as {@link #exportChanges}
+   * does. {@code producer} may deliver its pages from any thread.
+   */
+  public void exportInCommitOrder(
+      Consumer<Consumer<List<Change>>> producer, Consumer<Change> consumer) {
+    try (ExternalSorter writes =
+        fillSorter(
+            VersionPolicy.ALL,
+            sorter ->
+                producer.accept(
+                    page -> {
+                      var block = new RecordBuffer(0);
+                      page.forEach(block::addChange);
+                      if (!block.isEmpty()) {
+                        sorter.addSequence(
+                            List.of(CommitOrder.prefixKeys(List.of(block.toByteArray()))));
+                      }
+                    }))) {
+      CommitOrder.forEachWrite(writes, new TreeSet<>(), consumer, _ -> {});
+    }
   }
 
   /** Returns the records of {@code blocks} in {@link CommitOrder}. */

@@ -8,6 +8,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.window.Succession;
 import io.tidemark.registry.standby.Promotion;
 import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbySpec;
@@ -126,15 +127,17 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
 
   @Override
   public OptionalLong recordSuccessor(String storageUrl, Promotion promotion) {
-    return getBackup(storageUrl)
-        .getSuccession()
-        .tryRecordSuccessor(
+    Succession succession = getBackup(storageUrl).getSuccession();
+    String clusterId = target.config().clusterId();
+    Optional<Checkpoint> ended =
+        succession.tryRecordSuccessor(
             spec.deriveChildId(),
-            target.config().clusterId(),
-            Optional.ofNullable(promotion.request().replacedSuccessor()))
-        .stream()
-        .mapToLong(Checkpoint::getBaselineTs)
-        .findFirst();
+            clusterId,
+            Optional.ofNullable(promotion.request().replacedSuccessor()));
+    if (ended.isPresent()) {
+      succession.fenceLaterIncarnations(spec.deriveChildId(), clusterId);
+    }
+    return ended.stream().mapToLong(Checkpoint::getBaselineTs).findFirst();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.restore.standby;
 
+import io.tidemark.api.Change;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
@@ -23,6 +24,7 @@ import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.operation.OperationMachine;
 import io.tidemark.restore.operation.OperationRunner;
 import io.tidemark.restore.read.VersionHistory;
+import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.Durations;
@@ -67,18 +69,59 @@ public final class StandbyDriver implements AutoCloseable {
     }
   }
 
+  /** Receives what a rewind discards. */
+  public interface ChangeFile {
+    Path getPath();
+
+    /** Throws {@link InvalidInputException} if the file exists or cannot be created. */
+    void checkCreatable();
+
+    /** Creates the file durably with the changes of {@code producer}. A commit time can be 0. */
+    void writeChanges(Consumer<Consumer<Change>> producer);
+  }
+
   private final StandbyCluster cluster;
   private final StandbyRegistry registry;
 
   public StandbyDriver(ClusterConfig config) {
     cluster = StandbyCluster.connect(config);
     registry = cluster.getRegistry();
+    try {
+      recoverLostRecord();
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
   }
 
-  /** Registers a standby of {@code ranges}, which refuse clients once this returns. */
-  public StandbyRecord startStandby(
-      ObjectStore store, BackupLocation location, KeyRanges ranges, Duration delay) {
+  /** Without its record, the ranges of a standby would stay read-only, and could not be erased. */
+  private void recoverLostRecord() {
+    if (registry.findRecord().isPresent()) {
+      return;
+    }
     cluster.metadata().getClusterVersion().requireVersion(ProtocolVersion.V4, "a standby");
+    cluster
+        .store()
+        .findStandbySettings()
+        .map(StandbySpec::decodeSettings)
+        .ifPresent(
+            spec -> {
+              cluster.getTasks().reserveRestore(spec.toReservation());
+              var _ = registry.addRecord(StandbyRecord.createInitial(spec));
+            });
+  }
+
+  /**
+   * Registers a standby of {@code ranges}, which refuse clients once this returns.
+   *
+   * @param rewindFile null if the ranges are empty, and otherwise for the writes of a former source
+   */
+  public StandbyRecord startStandby(
+      ObjectStore store,
+      BackupLocation location,
+      KeyRanges ranges,
+      Duration delay,
+      @Nullable ChangeFile rewindFile) {
     Backup backup = Backup.open(store, location.layout(), Encryption.load(location.keysetFile()));
     if (VersionHistory.hasVersionRecords(backup.checkpoint())) {
       throw PeriodReader.createUnsupportedSourceException();
@@ -88,10 +131,17 @@ public final class StandbyDriver implements AutoCloseable {
         registry
             .findRecord()
             .filter(stored -> stored.phase() != StandbyRecord.Phase.PROMOTED)
-            .orElseGet(() -> addStandby(spec));
-    checkSameRequest(record, spec);
+            .orElseGet(
+                () ->
+                    registry.addRecord(
+                        StandbyRecord.createInitial(
+                            rewindFile == null
+                                ? checkEmpty(spec)
+                                : new Rewind(cluster, backup)
+                                    .saveChanges(spec, rewindFile, SortResources.forProcess()))));
+    checkSameRequest(record, spec, rewindFile != null);
     cluster.getTasks().reserveRestore(record.spec().toReservation());
-    cluster.store().beginStandby(record.spec().toStandby());
+    cluster.store().beginStandby(record.spec().toStandby(), record.spec().encodeSettings());
     return record;
   }
 
@@ -108,10 +158,11 @@ public final class StandbyDriver implements AutoCloseable {
         ranges.equals(backup.readTaskRanges()),
         delay,
         location.layout().incarnation(),
-        Math.max(backup.getEarliestTs(), Math.min(delayedTs, backup.getCheckpointTs())));
+        Math.max(backup.getEarliestTs(), Math.min(delayedTs, backup.getCheckpointTs())),
+        /* rewind= */ null);
   }
 
-  private StandbyRecord addStandby(StandbySpec spec) {
+  private StandbySpec checkEmpty(StandbySpec spec) {
     var _ = cluster.getTasks().readState().reserveRestore(spec.toReservation());
     var adapter = (EmbeddedAdapter) StoreAdapter.loadAdapter(cluster.config().source());
     try (RestoreTarget target =
@@ -120,19 +171,22 @@ public final class StandbyDriver implements AutoCloseable {
       Optional<Key> key = target.findFirstKey(spec.ranges());
       if (key.isPresent()) {
         throw new InvalidInputException(
-            "the target is not empty: ranges %s contain key '%s'"
+            "the target is not empty: ranges %s contain key '%s'; a former source needs --rewind"
                 .formatted(spec.ranges(), key.get()));
       }
     }
-    return registry.addRecord(StandbyRecord.createInitial(spec));
+    return spec;
   }
 
-  private static void checkSameRequest(StandbyRecord record, StandbySpec requested) {
+  private static void checkSameRequest(
+      StandbyRecord record, StandbySpec requested, boolean isRewind) {
     StandbySpec spec = record.spec();
     if (record.phase() == StandbyRecord.Phase.STOPPING
         || record.promotion() != null
         || !spec.storageUrl().equals(requested.storageUrl())
-        || !record.incarnation().equals(requested.seedIncarnation())
+        || !spec.task().equals(requested.task())
+        || isRewind != (spec.rewind() != null)
+        || (!isRewind && !record.incarnation().equals(requested.seedIncarnation()))
         || !Objects.equals(spec.keysetPath(), requested.keysetPath())
         || !spec.ranges().equals(requested.ranges())
         || !spec.delay().equals(requested.delay())) {

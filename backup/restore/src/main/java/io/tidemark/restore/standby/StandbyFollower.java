@@ -1,5 +1,6 @@
 package io.tidemark.restore.standby;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.tidemark.api.Change;
 import io.tidemark.api.DamagedBackupException;
@@ -49,6 +50,7 @@ final class StandbyFollower implements AutoCloseable {
   private final StandbyStore.Standby standby;
   private final StandbyBackup backup;
   private final PeriodReader reader;
+  private final RateLimiter listingLimiter = RateLimiter.create(/* permitsPerSecond= */ 0.1);
 
   StandbyFollower(
       StandbyStore target,
@@ -138,6 +140,10 @@ final class StandbyFollower implements AutoCloseable {
     long checkpointTs = checkpoint.getBaselineTs();
     if (checkpointTs <= reader.getResolvedTs()
         && Timestamps.toInstant(checkpointTs).isBefore(Instant.now().minus(MAX_CHECKPOINT_AGE))) {
+      if (listingLimiter.tryAcquire()
+          && !backup.getSuccession().listLaterIncarnations().isEmpty()) {
+        throw StandbyBlockedException.forMissingSeed("the source has started the task again");
+      }
       throw new StandbyBlockedException(
           Reason.SOURCE_STALLED,
           "incarnation %s is %s, and has published nothing after %s"

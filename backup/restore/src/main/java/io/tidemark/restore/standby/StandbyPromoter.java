@@ -10,6 +10,7 @@ import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.catalog.window.Succession;
 import io.tidemark.registry.standby.Promotion;
@@ -184,6 +185,18 @@ record StandbyPromoter(
               target.config().clusterId(), Optional.ofNullable(options.replacedSuccessor()));
     }
     StandbyBackup backup = effects.getBackup();
+    for (Checkpoint later : backup.getSuccession().listLaterIncarnations()) {
+      if (options.requestedTs() == 0
+          && later.getBaselineTs() > backup.readCheckpoint().getBaselineTs()
+          && later.publication().isPresent()) {
+        throw new InvalidInputException(
+            "the source has started incarnation %s, whose writes up to %s the standby lacks; restore that incarnation, or give them up with --to %d"
+                .formatted(
+                    later.getIncarnation(),
+                    Timestamps.format(later.getBaselineTs()),
+                    backup.readCheckpoint().getBaselineTs()));
+      }
+    }
     var continuation =
         Continuation.planChild(spec.deriveChildId(), backup.openBackup(), backup.location());
     TaskSpec child =

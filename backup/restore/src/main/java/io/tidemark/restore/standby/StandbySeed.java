@@ -12,12 +12,19 @@ import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.util.Optional;
 
-/** The restore that fills the ranges of a standby. Each method can be repeated. */
+/** The restore or the rewind that fills the ranges of a standby. Each method can be repeated. */
 record StandbySeed(ClusterConfig config, StandbyStore target, StandbyRegistry registry) {
   /** Runs or resumes the restore. It fails once the standby has been stopped. */
   void loadRanges(StandbyRecord record) {
     StandbySpec spec = record.spec();
-    target.beginStandby(spec.toStandby());
+    target.beginStandby(spec.toStandby(), spec.encodeSettings());
+    StandbySpec.Rewind rewind = spec.rewind();
+    if (rewind != null) {
+      target.rewindRanges(spec.toStandby(), rewind.kind());
+      if (rewind.kind() != StandbyStore.RewindKind.RESEED) {
+        return;
+      }
+    }
     try (var driver = new RestoreDriver(config)) {
       if (target.readWrittenTimes(spec.toStandby()).maxTs() > 0) {
         var _ = driver.finishLoadedRestore(createRequest(spec));

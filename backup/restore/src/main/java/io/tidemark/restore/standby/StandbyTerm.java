@@ -79,7 +79,7 @@ final class StandbyTerm implements AutoCloseable {
 
   /** Returns whether more work is ready. */
   private boolean runStep(StandbyRecord record) {
-    if (follower != null && !follower.isReading(record)) {
+    if (follower != null && (record.phase() == Phase.SEEDING || !follower.isReading(record))) {
       closeFollower();
     }
     if (follower == null) {
@@ -87,7 +87,6 @@ final class StandbyTerm implements AutoCloseable {
         new StandbySeed(context.getConfig(), target, registry).loadRanges(record);
       }
       follower = new StandbyFollower(target, registry, record, resources);
-      return true;
     }
     return follower.applyNextPeriod(record);
   }

@@ -2,6 +2,8 @@ package io.tidemark.restore.standby;
 
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Successor;
@@ -85,6 +87,15 @@ public final class SuccessorWatch implements AutoCloseable {
     return fences;
   }
 
+  static StandbyStore.Fence createFence(
+      TaskName task, IncarnationId incarnation, KeyRanges ranges, String successorClusterId) {
+    return new StandbyStore.Fence(
+        "successor-of-" + incarnation,
+        ranges,
+        "the backup of task '%s' names cluster '%s' as this cluster's successor, after the promotion of a standby or a continued restore"
+            .formatted(task, successorClusterId));
+  }
+
   private void pollTasks() {
     List<TaskCheck> checks = updateChecks(registry.getCachedState());
     if (isPoller.getAsBoolean()) {
@@ -156,7 +167,8 @@ public final class SuccessorWatch implements AutoCloseable {
       StandbyStore.Fence found = fence;
       if (found != null && !isReplicated && isPoller.getAsBoolean()) {
         try (StandbyStore store = storeOpener.get()) {
-          isReplicated = store.tryFinalizeFence(found);
+          var _ = store.tryFinalizeFence(found); // Only a rewind can have ended it.
+          isReplicated = true;
         }
       }
     }
@@ -174,12 +186,8 @@ public final class SuccessorWatch implements AutoCloseable {
     }
 
     private void addFence(Successor successor) {
-      var found =
-          new StandbyStore.Fence(
-              "successor-of-" + spec.incarnation(),
-              spec.ranges(),
-              "the backup of task '%s' names cluster '%s' as this cluster's successor, after the promotion of a standby or a continued restore"
-                  .formatted(spec.name(), successor.clusterId()));
+      StandbyStore.Fence found =
+          createFence(spec.name(), spec.incarnation(), spec.ranges(), successor.clusterId());
       logger.warn("Ranges {} are read-only: {}", spec.ranges(), found.reason());
       fences.add(found);
       fence = found;

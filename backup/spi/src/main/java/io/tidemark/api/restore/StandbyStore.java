@@ -1,9 +1,15 @@
 package io.tidemark.api.restore;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * A store whose ranges can follow a backup, and can be fenced when another store succeeds it. One
@@ -13,8 +19,22 @@ import java.util.OptionalLong;
  * UnavailableException} after a bounded time without success.
  */
 public interface StandbyStore extends AutoCloseable {
-  /** Ranges that a restore to {@code seedTs} fills, and that then take the source's writes. */
-  record Standby(String id, KeyRanges ranges, long seedTs) {}
+  /**
+   * Ranges that get the state at {@code seedTs}, and then the source's writes.
+   *
+   * @param isRewind whether they are those of a fenced former source, and not empty
+   */
+  record Standby(String id, KeyRanges ranges, long seedTs, boolean isRewind) {}
+
+  /** How fenced ranges return to an earlier time. */
+  enum RewindKind {
+    /** They have no later write. */
+    UNCHANGED,
+    /** They have the history from that time. */
+    UNDO,
+    /** They are erased, and restored from the backup. */
+    RESEED
+  }
 
   /**
    * Writes that bring {@code ranges} from {@code afterTs} to {@code untilTs}. If more writes of the
@@ -40,7 +60,12 @@ public interface StandbyStore extends AutoCloseable {
   long fetchTimestamp();
 
   /** Makes the ranges refuse clients. The next restore into them is the seed. */
-  void beginStandby(Standby standby);
+  void beginStandby(Standby standby, byte[] settings);
+
+  /**
+   * Returns the {@code settings} of the standby that the groups have, whatever the metadata says.
+   */
+  Optional<byte[]> findStandbySettings();
 
   WrittenTimes readWrittenTimes(Standby standby);
 
@@ -85,6 +110,24 @@ public interface StandbyStore extends AutoCloseable {
 
   /** Removes {@code fence} permanently, or returns false if it is final. */
   boolean tryRemoveFence(Fence fence);
+
+  /** Chooses how drained and fenced {@code ranges} return to {@code timestamp}. */
+  RewindKind planRewind(KeyRanges ranges, long timestamp);
+
+  /**
+   * Passes every write after {@code afterTs} to {@code consumer} at least once, from any thread.
+   * The kind of the rewind must be {@code UNDO}.
+   */
+  void listLaterWrites(KeyRanges ranges, long afterTs, Consumer<List<Change>> consumer);
+
+  /** Returns the pairs of drained and fenced {@code ranges} in key order. */
+  Iterator<Map.Entry<Key, ByteString>> scanFencedRanges(KeyRanges ranges);
+
+  /**
+   * Discards the writes after the seed's time, or for {@code RESEED} all data that precedes the
+   * seed.
+   */
+  void rewindRanges(Standby standby, RewindKind kind);
 
   @Override
   void close();

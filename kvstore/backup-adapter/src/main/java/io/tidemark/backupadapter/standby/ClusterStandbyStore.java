@@ -1,6 +1,7 @@
 package io.tidemark.backupadapter.standby;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -23,8 +24,12 @@ import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A Tidemark cluster as a standby, or as a source that one succeeds. */
@@ -41,11 +46,13 @@ public final class ClusterStandbyStore implements StandbyStore {
 
   private final TidemarkClient client;
   private final RoleCaller caller;
+  private final RangeRewinder rewinder;
   private final Duration historyWindow;
 
   public ClusterStandbyStore(ClusterConfig config, MetadataClient metadata, ChannelPool channels) {
     client = TidemarkClient.connect(config, channels);
     caller = new RoleCaller(client, config, metadata, channels);
+    rewinder = new RangeRewinder(client, caller);
     historyWindow = config.store().historyWindow();
   }
 
@@ -55,8 +62,18 @@ public final class ClusterStandbyStore implements StandbyStore {
   }
 
   @Override
-  public void beginStandby(Standby standby) {
-    caller.broadcastRole(createRole(standby, Phase.STANDBY).build());
+  public void beginStandby(Standby standby, byte[] settings) {
+    caller.broadcastRole(
+        createRole(standby, Phase.STANDBY).setSettings(ByteString.copyFrom(settings)).build());
+  }
+
+  @Override
+  public Optional<byte[]> findStandbySettings() {
+    return caller
+        .tryRunSteps(
+            caller.getDecidingGroup(), KeyRanges.of(), List.of(RoleStep.getDefaultInstance()))
+        .map(progress -> progress.getStandbySettings().toByteArray())
+        .filter(settings -> settings.length > 0);
   }
 
   @Override
@@ -176,6 +193,7 @@ public final class ClusterStandbyStore implements StandbyStore {
         .setPhase(phase)
         .addAllRanges(standby.ranges().toMessages())
         .setSeedTs(standby.seedTs())
+        .setIsRewind(standby.isRewind())
         .setDecidingGroup(caller.getDecidingGroup().value());
   }
 
@@ -218,7 +236,9 @@ public final class ClusterStandbyStore implements StandbyStore {
   private boolean tryEndFence(Fence fence, Phase proposed) {
     Phase decided =
         caller.mergeRole(caller.getDecidingGroup(), createRole(fence, proposed)).getPhase();
-    caller.broadcastRole(createRole(fence, decided));
+    if (decided != Phase.REWOUND) {
+      caller.broadcastRole(createRole(fence, decided));
+    }
     return decided == proposed;
   }
 
@@ -229,6 +249,26 @@ public final class ClusterStandbyStore implements StandbyStore {
         .addAllRanges(fence.ranges().toMessages())
         .setReason(fence.reason())
         .build();
+  }
+
+  @Override
+  public RewindKind planRewind(KeyRanges ranges, long timestamp) {
+    return rewinder.planRewind(ranges, timestamp);
+  }
+
+  @Override
+  public void listLaterWrites(KeyRanges ranges, long afterTs, Consumer<List<Change>> consumer) {
+    rewinder.listLaterWrites(ranges, afterTs, consumer);
+  }
+
+  @Override
+  public Iterator<Map.Entry<Key, ByteString>> scanFencedRanges(KeyRanges ranges) {
+    return rewinder.scanFencedRanges(ranges);
+  }
+
+  @Override
+  public void rewindRanges(Standby standby, RewindKind kind) {
+    rewinder.rewindRanges(createRole(standby, Phase.STANDBY).build(), kind);
   }
 
   @Override

@@ -15,6 +15,8 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.proto.GroupRoleGrpc;
+import io.tidemark.api.proto.LaterWritesRequest;
+import io.tidemark.api.proto.LaterWritesResponse;
 import io.tidemark.api.proto.RangeRole;
 import io.tidemark.api.proto.RoleProgress;
 import io.tidemark.api.proto.RoleStep;
@@ -42,6 +44,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -88,15 +91,25 @@ final class RoleCaller {
   /** Merges {@code role} in every group. One created afterward gets it with its first region. */
   @CanIgnoreReturnValue
   List<RangeRole> broadcastRole(RangeRole role) {
+    return broadcastStep(RoleStep.newBuilder().setRole(role).build()).stream()
+        .map(RoleProgress::getRole)
+        .toList();
+  }
+
+  List<RoleProgress> broadcastStep(RoleStep step) {
     Set<GroupId> reachedGroups = new HashSet<>();
-    List<RangeRole> results = new ArrayList<>();
+    List<RoleProgress> results = new ArrayList<>();
     while (true) {
       List<GroupId> groups =
           listGroups().stream().filter(group -> !reachedGroups.contains(group)).toList();
       if (groups.isEmpty()) {
         return results;
       }
-      results.addAll(ConcurrentCalls.mapAll(groups, CONCURRENT_CALLS, it -> mergeRole(it, role)));
+      results.addAll(
+          ConcurrentCalls.mapAll(
+              groups,
+              CONCURRENT_CALLS,
+              group -> tryRunStep(group, step.toBuilder()).orElseThrow()));
       reachedGroups.addAll(groups);
     }
   }
@@ -110,6 +123,22 @@ final class RoleCaller {
   @CanIgnoreReturnValue
   List<RoleProgress> runSteps(KeyRanges ranges, Function<KeyRanges, List<RoleStep>> createSteps) {
     Queue<RoleProgress> results = new ConcurrentLinkedQueue<>();
+    callHolders(
+        ranges,
+        (group, heldRanges) -> {
+          Optional<RoleProgress> progress =
+              tryRunSteps(group, heldRanges, createSteps.apply(heldRanges));
+          progress.ifPresent(results::add);
+          return progress.isPresent();
+        });
+    return List.copyOf(results);
+  }
+
+  /**
+   * Passes each key of {@code ranges} to {@code call}, until a group that holds it has returned
+   * true.
+   */
+  void callHolders(KeyRanges ranges, BiPredicate<GroupId, KeyRanges> call) {
     RetryLoop backoff = null;
     for (KeyRanges remaining = ranges; ; ) {
       Queue<KeyRange> refusedRanges = new ConcurrentLinkedQueue<>();
@@ -117,12 +146,12 @@ final class RoleCaller {
           locateRanges(remaining).entrySet(),
           CONCURRENT_CALLS,
           entry -> {
-            var heldRanges = new KeyRanges(entry.getValue());
-            tryRunSteps(entry.getKey(), heldRanges, createSteps.apply(heldRanges))
-                .ifPresentOrElse(results::add, () -> refusedRanges.addAll(heldRanges.ranges()));
+            if (!call.test(entry.getKey(), new KeyRanges(entry.getValue()))) {
+              refusedRanges.addAll(entry.getValue());
+            }
           });
       if (refusedRanges.isEmpty()) {
-        return List.copyOf(results);
+        return;
       }
       remaining = new KeyRanges(List.copyOf(refusedRanges));
       forgetRoutes(remaining);
@@ -131,8 +160,19 @@ final class RoleCaller {
     }
   }
 
-  private Optional<RoleProgress> tryRunSteps(
-      GroupId group, KeyRanges ranges, List<RoleStep> steps) {
+  LaterWritesResponse listLaterWrites(LaterWritesRequest request) {
+    return caller
+        .callLeader(
+            new GroupId(request.getGroup()),
+            createDeadline(),
+            GroupRoleGrpc::newBlockingStub,
+            stub -> stub.listLaterWrites(request),
+            LaterWritesResponse::getRedirect)
+        .response();
+  }
+
+  /** Returns the progress after the last of {@code steps}, or empty if the group lacks a range. */
+  Optional<RoleProgress> tryRunSteps(GroupId group, KeyRanges ranges, List<RoleStep> steps) {
     Optional<RoleProgress> progress = Optional.empty();
     for (RoleStep step : steps) {
       progress = tryRunStep(group, step.toBuilder().addAllRanges(ranges.toMessages()));

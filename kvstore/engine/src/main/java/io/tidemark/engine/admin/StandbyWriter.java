@@ -14,9 +14,11 @@ import io.tidemark.api.proto.RoleProgress;
 import io.tidemark.api.proto.RoleStep;
 import io.tidemark.api.proto.RollbackStep;
 import io.tidemark.api.proto.StandbyWrite;
+import io.tidemark.api.proto.UndoKeys;
 import io.tidemark.engine.changelog.Changelog;
 import io.tidemark.engine.maintenance.SplitKeyFinder;
 import io.tidemark.engine.move.OutgoingMoves;
+import io.tidemark.engine.mvcc.GroupTimestamps;
 import io.tidemark.engine.mvcc.VersionStore;
 import io.tidemark.engine.proto.BeginRestore;
 import io.tidemark.engine.proto.EndRestore;
@@ -39,6 +41,7 @@ import java.util.Optional;
 public final class StandbyWriter {
   private static final int MAX_REPORTED_LOCKS = 256;
 
+  private final GroupTimestamps timestamps;
   private final RegionTable regions;
   private final RestoreFences fences;
   private final RangeRoles roles;
@@ -49,6 +52,7 @@ public final class StandbyWriter {
   private final SplitKeyFinder splitKeyFinder;
 
   public StandbyWriter(
+      GroupTimestamps timestamps,
       RegionTable regions,
       RestoreFences fences,
       VersionStore versions,
@@ -56,6 +60,7 @@ public final class StandbyWriter {
       OutgoingMoves moves,
       Changelog changelog,
       SplitKeyFinder splitKeyFinder) {
+    this.timestamps = timestamps;
     this.regions = regions;
     this.fences = fences;
     this.roles = fences.getRoles();
@@ -69,14 +74,24 @@ public final class StandbyWriter {
   public RoleProgress runStep(RoleStep step) {
     KeyRanges ranges = KeyRanges.fromMessages(step.getRangesList());
     ranges.forEach(regions::checkHeld);
-    roles.mergeRole(step.getRole());
+    roles.mergeRole(step.getRole(), timestamps.getGcTs());
     RangeRole role = roles.getRole(step.getRole().getId());
-    var progress = RoleProgress.newBuilder().setRole(role.toBuilder().clearRanges());
+    var progress =
+        RoleProgress.newBuilder()
+            .setRole(role.toBuilder().clearRanges().clearSettings())
+            .setMaxCommitTs(changelog.getMaxCommitTs());
     switch (step.getActionCase()) {
       case WRITE -> writeChanges(role, ranges, step.getWrite());
       case ERASE -> eraseRanges(role, ranges);
       case INSPECT -> inspectRanges(ranges, progress);
-      case ACTION_NOT_SET -> {}
+      case INSPECT_HISTORY -> inspectHistory(ranges, step.getInspectHistory(), progress);
+      case UNDO -> undoKeys(role, ranges, step.getUndo());
+      case FINISH_REWIND -> finishRewind(role, ranges);
+      case ACTION_NOT_SET -> {
+        if (!step.hasRole()) {
+          progress.setStandbySettings(roles.getStandbyRole().getSettings());
+        }
+      }
     }
     return progress.build();
   }
@@ -173,16 +188,60 @@ public final class StandbyWriter {
     }
   }
 
-  /** Ranges that the seed has not filled can have the writes of a client, and stay. */
+  /** Unless a rewind has saved them, the rows that the seed has not written are a client's. */
   private void eraseRanges(RangeRole role, KeyRanges ranges) {
     if (role.getPhase() == Phase.STOPPED) {
       return;
     }
-    checkPhase(role, Phase.STOPPING);
+    boolean precedesSeed = role.getIsRewind() && role.getPhase() == Phase.STANDBY;
+    if (!precedesSeed) {
+      checkPhase(role, Phase.STOPPING);
+    }
     ranges.forEach(moves::checkNotMoving);
     for (KeyRange range : ranges) {
-      versions.eraseRanges(roles.listWrittenRanges(range));
+      List<KeyRange> writtenRanges = roles.listWrittenRanges(range);
+      if (precedesSeed && (fences.isFenced(range) || !writtenRanges.isEmpty())) {
+        continue; // The seed has begun, so another reader has erased the range.
+      }
+      versions.eraseRanges(role.getIsRewind() ? List.of(range) : writtenRanges);
       roles.clearWrittenTs(range);
+    }
+  }
+
+  private void inspectHistory(KeyRanges ranges, long timestamp, RoleProgress.Builder progress) {
+    progress
+        .setIsRestored(
+            ranges.ranges().stream().anyMatch(range -> fences.isHistoryReplaced(range, timestamp)))
+        .setHasHistory(
+            roles.listHistoryHolds().stream()
+                .anyMatch(
+                    hold ->
+                        hold.getValue() <= timestamp && ranges.subtract(hold.getKey()).isEmpty()));
+  }
+
+  /** The copy of a moving region would keep the versions, because no changelog has an undo. */
+  private void undoKeys(RangeRole role, KeyRanges ranges, UndoKeys undo) {
+    checkRewind(role);
+    ranges.forEach(moves::checkNotMoving);
+    undo.getKeysList().stream()
+        .map(Key::of)
+        .filter(key -> ranges.contains(key) && roles.getWrittenTs(key) == 0)
+        .forEach(key -> versions.revertKey(key, role.getSeedTs()));
+  }
+
+  private void finishRewind(RangeRole role, KeyRanges ranges) {
+    checkRewind(role);
+    for (KeyRange range : ranges) {
+      KeyRanges.of(range)
+          .subtract(new KeyRanges(roles.listWrittenRanges(range)))
+          .forEach(part -> roles.setWrittenTs(part, role.getSeedTs()));
+    }
+  }
+
+  private static void checkRewind(RangeRole role) {
+    checkPhase(role, Phase.STANDBY);
+    if (!role.getIsRewind()) {
+      throw new InvalidInputException("standby %s is not a rewind".formatted(role.getId()));
     }
   }
 

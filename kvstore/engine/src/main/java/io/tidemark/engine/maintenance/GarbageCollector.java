@@ -15,6 +15,7 @@ import io.tidemark.engine.storage.Storage;
 import io.tidemark.engine.storage.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -61,8 +62,7 @@ public final class GarbageCollector {
 
   public PreparedRead<Garbage> prepareSearch(Table table, KeyRange searchedRows) {
     long gcTs = timestamps.getGcTs();
-    KeyRanges standbyRanges = roles.getStandbyRanges();
-    long standbyGcTs = roles.getStandbyRole().getGcTs();
+    List<Map.Entry<KeyRanges, Long>> holds = roles.listHistoryHolds();
     return snapshot -> {
       List<Key> rowKeys = new ArrayList<>();
       List<Key> deletedKeys = new ArrayList<>();
@@ -74,11 +74,8 @@ public final class GarbageCollector {
           }
           byte[] row = rows.getValue();
           long expiryTs = ExpiringRows.decodeExpiryTs(row);
-          // A standby is behind the group's clock, and keeps the history of its own time.
-          if (expiryTs <= gcTs
-              && (expiryTs <= standbyGcTs
-                  || standbyRanges.isEmpty()
-                  || !standbyRanges.contains(ExpiringRows.decodeKey(rows.getKey())))) {
+
+          if (expiryTs <= gcTs && !isHeld(holds, rows.getKey(), expiryTs)) {
             rowKeys.add(rows.getKey());
             if (table == Table.HISTORY && VersionStore.decodeHistory(row).value() == null) {
               deletedKeys.add(ExpiringRows.decodeKey(rows.getKey()));
@@ -88,6 +85,16 @@ public final class GarbageCollector {
       }
       return new Garbage(table, rowKeys, deletedKeys, Optional.empty());
     };
+  }
+
+  /** A standby is behind the group's clock, and a fenced source keeps what a rewind needs. */
+  private static boolean isHeld(List<Map.Entry<KeyRanges, Long>> holds, Key rowKey, long expiryTs) {
+    for (Map.Entry<KeyRanges, Long> hold : holds) {
+      if (expiryTs > hold.getValue() && hold.getKey().contains(ExpiringRows.decodeKey(rowKey))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

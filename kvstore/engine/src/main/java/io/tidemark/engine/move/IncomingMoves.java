@@ -99,7 +99,9 @@ public final class IncomingMoves {
     if (page.hasHandoff()) {
       watermarks.installRegion(region, page.getHandoff());
       fences.importRestoredRanges(page.getHandoff().getRestoredRangesList());
-      fences.getRoles().importState(region.range(), page.getHandoff().getRoles());
+      fences
+          .getRoles()
+          .importState(region.range(), page.getHandoff().getRoles(), watermarks.getGcTs());
     }
     recordProgress(page);
   }

@@ -7,6 +7,7 @@ import io.tidemark.engine.storage.RowIterator;
 import io.tidemark.engine.storage.Storage;
 import io.tidemark.engine.storage.StorageReader;
 import io.tidemark.engine.storage.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -126,6 +127,36 @@ public final class VersionStore {
     if (value == null) {
       // Garbage collection scans only the history. This row leads it to the delete.
       putHistory(key, commitTs, commitTs, row);
+    }
+  }
+
+  /**
+   * Leaves {@code key} only the value that it had at {@code timestamp}, if it has a later version.
+   */
+  public void revertKey(Key key, long timestamp) {
+    Version latest = findLatest(key);
+    if (latest == null || latest.commitTs() <= timestamp) {
+      return;
+    }
+    Version visible = findVisible(storage, key, latest, timestamp);
+    List<Key> rowKeys = new ArrayList<>();
+    try (RowIterator rows =
+        storage.openIterator(
+            Table.HISTORY, List.of(ExpiringRows.encodeInterval(key, Long.MAX_VALUE, 0)))) {
+      while (rows.advanceRow()) {
+        rowKeys.add(rows.getKey());
+      }
+    }
+    rowKeys.forEach(rowKey -> storage.deleteRow(Table.HISTORY, rowKey));
+    if (visible == null || visible.value() == null) {
+      storage.deleteRow(Table.LATEST, key);
+    } else {
+      storage.putRow(
+          Table.LATEST,
+          key,
+          new Version(
+                  visible.commitTs(), visible.startTs(), visible.value(), /* hasHistory= */ false)
+              .encodeVersion());
     }
   }
 

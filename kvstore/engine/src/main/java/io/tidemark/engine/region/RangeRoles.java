@@ -2,6 +2,7 @@ package io.tidemark.engine.region;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -66,15 +67,28 @@ public final class RangeRoles {
         : endedRolesById.getOrDefault(id, RangeRole.getDefaultInstance());
   }
 
-  /** Takes over whatever in {@code update} is later than the group's role. */
-  public void mergeRole(RangeRole update) {
+  /**
+   * Takes over whatever in {@code update} is later than the group's role. A new fence keeps the
+   * history that the group still has at {@code groupGcTs}.
+   */
+  public void mergeRole(RangeRole update, long groupGcTs) {
     RangeRole current = getRole(update.getId());
-    if (canAdvance(current.getPhase(), update.getPhase())) {
+    if (isFence(update.getPhase())
+        && (current.getPhase() == Phase.ABSENT || isFence(current.getPhase()))) {
+      long gcTs = current.getPhase() == Phase.ABSENT ? groupGcTs : current.getGcTs();
+      RangeRole later = canAdvance(current.getPhase(), update.getPhase()) ? update : current;
+      putRole(later.toBuilder().setGcTs(Math.max(gcTs, update.getGcTs())).build());
+    } else if (canAdvance(current.getPhase(), update.getPhase())) {
       if (update.getPhase() == Phase.PROMOTED) {
         KeyRanges ranges = KeyRanges.fromMessages(update.getRangesList());
         long gcTs = Longs.max(current.getGcTs(), update.getGcTs(), update.getSeedTs());
         fences.raiseMinReadTs(ranges, gcTs);
         fences.getRollbacks().raiseMinStartTs(ranges, update.getEndTs());
+      }
+      if (update.getIsRewind()
+          && current.getPhase() == Phase.ABSENT
+          && (update.getPhase() == Phase.STANDBY || update.getPhase() == Phase.STOPPING)) {
+        endFences(KeyRanges.fromMessages(update.getRangesList()));
       }
       putRole(update);
       if (findStandby().isEmpty()) {
@@ -89,18 +103,30 @@ public final class RangeRoles {
     }
   }
 
+  private void endFences(KeyRanges rewoundRanges) {
+    activeRolesById.values().stream()
+        .filter(active -> !active.isStandby() && active.ranges().subtract(rewoundRanges).isEmpty())
+        .toList()
+        .forEach(fence -> putRole(fence.role().toBuilder().setPhase(Phase.REWOUND).build()));
+  }
+
+  private static boolean isFence(Phase phase) {
+    return phase == Phase.FENCED || phase == Phase.SUPERSEDED;
+  }
+
   private static boolean canAdvance(Phase current, Phase next) {
     return switch (current) {
       case ABSENT -> next != Phase.ABSENT && next != Phase.UNRECOGNIZED;
       case STANDBY -> next == Phase.STOPPING || next == Phase.STOPPED || next == Phase.PROMOTED;
       case STOPPING -> next == Phase.STOPPED;
       case FENCED -> next == Phase.SUPERSEDED || next == Phase.UNFENCED;
-      case STOPPED, PROMOTED, SUPERSEDED, UNFENCED, UNRECOGNIZED -> false;
+      case STOPPED, PROMOTED, SUPERSEDED, UNFENCED, REWOUND, UNRECOGNIZED -> false;
     };
   }
 
   private void putRole(RangeRole role) {
-    if (Set.of(Phase.STOPPED, Phase.PROMOTED, Phase.UNFENCED).contains(role.getPhase())) {
+    if (Set.of(Phase.STOPPED, Phase.PROMOTED, Phase.UNFENCED, Phase.REWOUND)
+        .contains(role.getPhase())) {
       activeRolesById.remove(role.getId());
       endedRolesById.put(role.getId(), role);
       if (endedRolesById.size() > MAX_ENDED_ROLES) {
@@ -157,11 +183,26 @@ public final class RangeRoles {
     }
   }
 
-  /** Returns the latest time up to which a delete of {@code key} may be collected. */
+  /** Returns the latest time up to which the history of {@code key} may be collected. */
   public long getMaxGcTs(Key key) {
-    return !isEmpty() && getStandbyRanges().contains(key)
-        ? Math.min(getStandbyRole().getGcTs(), getWrittenTs(key))
-        : Long.MAX_VALUE;
+    long gcTs = Long.MAX_VALUE;
+    for (ActiveRole active : activeRolesById.values()) {
+      if (active.ranges().contains(key)) {
+        gcTs =
+            Longs.min(
+                gcTs,
+                active.role().getGcTs(),
+                active.isStandby() ? getWrittenTs(key) : Long.MAX_VALUE);
+      }
+    }
+    return gcTs;
+  }
+
+  /** Returns the time from which the roles keep the history of each of their ranges. Immutable. */
+  public List<Map.Entry<KeyRanges, Long>> listHistoryHolds() {
+    return activeRolesById.values().stream()
+        .map(active -> Map.entry(active.ranges(), active.role().getGcTs()))
+        .toList();
   }
 
   /** Returns 0 if the standby has no data at {@code key}. */
@@ -222,12 +263,20 @@ public final class RangeRoles {
     return state.getRolesCount() == 0 ? Optional.empty() : Optional.of(state.build());
   }
 
-  /** Takes over the state with which {@code range} left its previous group. */
-  public void importState(KeyRange range, RangeRoleState state) {
-    state.getRolesList().forEach(this::mergeRole);
+  /**
+   * Takes over the state with which {@code range} left its previous group. {@code groupGcTs}
+   * includes that group's.
+   */
+  public void importState(KeyRange range, RangeRoleState state, long groupGcTs) {
+    List<String> importedIds = Lists.transform(state.getRolesList(), RangeRole::getId);
+    // The previous group has not kept the history of a fence that it lacked.
+    activeRolesById.values().stream()
+        .filter(active -> !active.isStandby() && !importedIds.contains(active.role().getId()))
+        .toList()
+        .forEach(fence -> putRole(fence.role().toBuilder().setGcTs(groupGcTs).build()));
+    state.getRolesList().forEach(role -> mergeRole(role, groupGcTs));
     clearWrittenTs(range);
-    String standbyId = getStandbyRole().getId();
-    if (state.getRolesList().stream().anyMatch(role -> role.getId().equals(standbyId))) {
+    if (importedIds.contains(getStandbyRole().getId())) {
       putWrittenRanges(state);
     }
   }

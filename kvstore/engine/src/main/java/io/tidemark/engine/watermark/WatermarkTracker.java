@@ -87,6 +87,10 @@ public final class WatermarkTracker {
     releasedRegions.removeIf(released -> released.releaseTs() < expiredTs);
   }
 
+  public long getGcTs() {
+    return timestamps.getGcTs();
+  }
+
   public void raiseRetentionTs(long timestamp) {
     timestamps.raiseRetentionTs(timestamp);
     predecessors.removeIf(predecessor -> predecessor.handoffTs() <= timestamps.getRetentionTs());

@@ -49,7 +49,8 @@ final class SourceSite {
             .setId(id)
             .setPhase(phase)
             .addRanges(KeyRange.ALL.toMessage())
-            .build());
+            .build(),
+        /* groupGcTs= */ 0);
     return group.getRole(id).getPhase();
   }
 }

@@ -50,7 +50,8 @@ final class StandbySite {
             /* hasAllRanges= */ true,
             Duration.ZERO,
             new IncarnationId("parent"),
-            SourceSite.SEED_TS);
+            SourceSite.SEED_TS,
+            null);
     record = StandbyRecord.createInitial(spec).recordApplied(SourceSite.SEED_TS);
   }
 

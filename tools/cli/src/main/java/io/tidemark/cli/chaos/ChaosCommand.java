@@ -89,6 +89,12 @@ public final class ChaosCommand extends BaseCommand {
   @Option(names = "--encrypt", description = "Encrypt the backups.")
   private boolean encrypted;
 
+  @Option(
+      names = "--standby",
+      description =
+          "Also run a standby in a second cluster, with random faults of its own, and promote it at the end.")
+  private boolean hasStandby;
+
   @Option(names = "--tls", description = "Use mutual TLS.")
   private boolean tls;
 
@@ -121,20 +127,23 @@ public final class ChaosCommand extends BaseCommand {
     return result;
   }
 
+  private ClusterOptions createClusterOptions() {
+    return new ClusterOptions()
+        .setLightweight(true)
+        .setNodeCount(nodeCount)
+        .setProcessCount(ProcessRole.METADATA, metadataCount)
+        .setTls(tls)
+        .setRegionCount(regionCount)
+        .addConfigOverrides(ChaosOptions.SCALED_DOWN_CONFIG)
+        .addConfigOverrides(overrides.getOverrides());
+  }
+
   private ChaosResult runFaults(Path directory) throws IOException, InterruptedException {
-    ClusterOptions cluster =
-        new ClusterOptions()
-            .setLightweight(true)
-            .setNodeCount(nodeCount)
-            .setProcessCount(ProcessRole.METADATA, metadataCount)
-            .setTls(tls)
-            .setRegionCount(regionCount)
-            .addConfigOverrides(ChaosOptions.SCALED_DOWN_CONFIG)
-            .addConfigOverrides(overrides.getOverrides());
     var options =
         new ChaosOptions(
             directory,
-            cluster,
+            createClusterOptions(),
+            hasStandby ? createClusterOptions() : null,
             writesPerSecond,
             churnPerMinute,
             faultKinds,

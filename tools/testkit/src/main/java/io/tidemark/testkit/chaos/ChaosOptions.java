@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a fault run.
  *
  * @param directory receives the cluster, its logs and the recording
+ * @param standbyCluster follows the backup under random faults of its own, unless it is null
  * @param scripts the rounds to run; if there is none, rounds are drawn from {@code faultKinds}
  * @param duration the time after which no further round is drawn
  * @param seed decides the faults and the workload, but not the scheduling of the processes
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 public record ChaosOptions(
     Path directory,
     ClusterOptions cluster,
+    @Nullable ClusterOptions standbyCluster,
     int writesPerSecond,
     int churnPerMinute,
     List<FaultKind> faultKinds,

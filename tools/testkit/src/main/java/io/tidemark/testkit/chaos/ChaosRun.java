@@ -14,6 +14,7 @@ import io.tidemark.client.KeyValue;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.launcher.LocalCluster;
+import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.S3Settings;
@@ -30,6 +31,7 @@ import io.tidemark.testkit.recording.LifecycleEvent.Bounds;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
 import io.tidemark.testkit.recording.Recorder;
 import io.tidemark.testkit.recording.Recording;
+import io.tidemark.testkit.standby.StandbyCommands;
 import io.tidemark.testkit.workload.ChurnOptions;
 import io.tidemark.testkit.workload.ChurnResult;
 import io.tidemark.testkit.workload.ChurnWorkload;
@@ -39,12 +41,14 @@ import io.tidemark.testkit.workload.LedgerWorkload;
 import io.tidemark.testkit.workload.SharedKeys;
 import io.tidemark.testkit.workload.StressOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
@@ -52,9 +56,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One fault run: starts a cluster, records it under load and faults, and checks the recording. */
 public final class ChaosRun {
@@ -113,11 +119,15 @@ public final class ChaosRun {
     LocalCluster cluster = LocalCluster.create(options.directory(), options.cluster());
     try (var faultCluster = FaultCluster.attachProxies(cluster);
         var _ = faultCluster.routeClients();
-        ObjectStore store = cluster.openStorage()) {
-      LoadResult load = recordRun(faultCluster);
+        ObjectStore store = cluster.openStorage();
+        StandbyWorkload standby = createStandby(cluster)) {
+      LoadResult load = recordRun(faultCluster, standby);
       progress.accept("Checking the recording in " + recording.directory());
       var checker = new HistoryChecker(recording, findings);
       checker.checkSourceState(load.finalState(), load.finalTs());
+      if (standby != null) {
+        standby.getChecksums().forEach(checker::checkStandbyState);
+      }
       checker.checkRecording(store, /* sampleCount= */ 3, random);
       return new ChaosResult(
           rounds, load.ledger(), load.churn(), findings.getCheckCounts(), findings.getViolations());
@@ -128,7 +138,21 @@ public final class ChaosRun {
     }
   }
 
-  private LoadResult recordRun(FaultCluster faultCluster)
+  private @Nullable StandbyWorkload createStandby(LocalCluster source) {
+    ClusterOptions clusterOptions = options.standbyCluster();
+    if (clusterOptions == null) {
+      return null;
+    }
+    LocalCluster cluster =
+        StandbyCommands.createCluster(
+            source, options.directory().resolve("standby"), clusterOptions);
+    Optional<Path> keysetFile =
+        Optional.of(recording.getKeysetFile()).filter(_ -> options.encrypted());
+    return new StandbyWorkload(
+        options, new StandbyCommands(source, cluster, MAIN_TASK, keysetFile), findings, progress);
+  }
+
+  private LoadResult recordRun(FaultCluster faultCluster, @Nullable StandbyWorkload standby)
       throws IOException, InterruptedException, ExecutionException {
     LocalCluster cluster = faultCluster.cluster();
     ClusterConfig config = cluster.loadConfig();
@@ -189,9 +213,20 @@ public final class ChaosRun {
               () ->
                   new CopyWorkload(commands, recording)
                       .runCopies(new Random(options.seed()), () -> !ledgerResult.isDone()));
+      var hasFaults = new AtomicBoolean(hasStarted);
+      Future<?> following =
+          executor.submit(
+              () -> {
+                if (standby != null) {
+                  standby.followUnderFaults(hasFaults::get);
+                }
+                return null;
+              });
       if (hasStarted) {
         runFaultRounds(faultCluster, monitor, ledger, endTime);
       }
+      hasFaults.set(false);
+      following.get();
       ledger.requestStop();
       churn.requestStop();
       churnResult.get();
@@ -206,6 +241,9 @@ public final class ChaosRun {
               new TaskName(MAIN_TASK), OptionalLong.empty(), RecoveryMonitor.RECOVERY_TIMEOUT);
       var finalState =
           client.openSnapshot().scan(KeyRanges.ALL).collect(toMap(KeyValue::key, KeyValue::value));
+      if (standby != null) {
+        standby.promoteWithKills(finalTs);
+      }
       return new LoadResult(ledgerResult.get(), churnResult.get(), finalTs, finalState);
     }
   }

@@ -20,6 +20,8 @@ public enum Guarantee {
   DURABLE_COMMIT,
   /** A read of the store sees all writes of a rollback or none. */
   ATOMIC_ROLLBACK,
+  /** A standby shows the source's state at a time that never falls, also after its promotion. */
+  EXACT_STANDBY,
   /** Timestamps are unique and follow real-time order. */
   INCREASING_TIMESTAMPS
 }

@@ -10,6 +10,7 @@ import io.tidemark.api.Change;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
@@ -109,6 +110,21 @@ public final class HistoryChecker {
   public void checkSourceState(Map<Key, ByteString> state, long timestamp) {
     stateChecker.checkState(
         Guarantee.DURABLE_COMMIT, "the source store", state, KeyRanges.ALL, timestamp);
+  }
+
+  /** Checks the checksum of a read of a whole standby at {@code timestamp}. */
+  public void checkStandbyState(long timestamp, StateChecksum checksum) {
+    StateChecksum expected =
+        model.computeState(KeyRanges.ALL, timestamp).entrySet().stream()
+            .map(pair -> StateChecksum.of(pair.getKey().getBytes(), pair.getValue().toByteArray()))
+            .reduce(StateChecksum.EMPTY, StateChecksum::plus);
+    findings.checkCondition(
+        Guarantee.EXACT_STANDBY,
+        checksum.equals(expected),
+        "the standby at %d has checksum %s; expected %s",
+        timestamp,
+        checksum,
+        expected);
   }
 
   /** Takes the strictest order: data appears as late, and everything else as early, as possible. */

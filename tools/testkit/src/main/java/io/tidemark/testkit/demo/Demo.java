@@ -1,17 +1,24 @@
 package io.tidemark.testkit.demo;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
+import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.process.Minio;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.testkit.bench.BackupHarness;
 import io.tidemark.testkit.bench.RunningLoad;
 import io.tidemark.testkit.bench.lag.LagSample;
 import io.tidemark.testkit.bench.lag.LagSampler;
 import io.tidemark.testkit.bench.lag.LagSummary;
 import io.tidemark.testkit.history.ExpectedState;
+import io.tidemark.testkit.standby.StandbyCommands;
 import io.tidemark.testkit.workload.ChurnOptions;
 import io.tidemark.testkit.workload.LedgerOptions;
 import io.tidemark.testkit.workload.LedgerResult;
@@ -20,11 +27,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Backs up payments through churn and two crashes, destroys the cluster, restores a time in the
- * middle of the run into a new cluster, and compares that with the clients' history.
+ * middle of the run into a new cluster, promotes a standby, and compares both with the clients'
+ * history.
  */
 public final class Demo {
   private static final int NODE_COUNT = 3;
@@ -56,12 +66,30 @@ public final class Demo {
       progress.accept("MinIO is not installed, so the backup goes to a file:// directory.");
     }
     try (var harness =
-        new BackupHarness(directory, createClusterOptions(), /* keysetFile= */ null)) {
+            new BackupHarness(directory, createClusterOptions(), /* keysetFile= */ null);
+        LocalCluster standbyCluster =
+            StandbyCommands.createCluster(
+                harness.getSource(),
+                directory.resolve("standby"),
+                createClusterOptions()
+                    .setNodeCount(1)
+                    .setProcessCount(ProcessRole.COORDINATOR, 1))) {
       progress.accept(
-          "1. Starting a cluster of %d nodes and %d regions".formatted(NODE_COUNT, REGION_COUNT));
-      harness.getSource().startCluster();
-      progress.accept("2. Starting a backup task to " + harness.getSource().getStorageUrl());
+          "1. Starting a cluster of %d nodes and %d regions, and one for a standby"
+              .formatted(NODE_COUNT, REGION_COUNT));
+      ConcurrentCalls.runAll(
+          List.of(harness.getSource(), standbyCluster), 2, LocalCluster::startCluster);
+      progress.accept(
+          "2. Starting a backup task to %s, and its standby"
+              .formatted(harness.getSource().getStorageUrl()));
       harness.startTask(FLUSH_INTERVAL);
+      var standby =
+          new StandbyCommands(
+              harness.getSource(),
+              standbyCluster,
+              BackupHarness.TASK_NAME.value(),
+              Optional.empty());
+      standby.startStandby();
       try (var load =
           new RunningLoad(
               harness,
@@ -70,7 +98,7 @@ public final class Demo {
         long restoreTs = injectCrashes(harness, load);
         load.requestStop();
         progress.accept("   " + load.awaitChurn().formatSummary());
-        return restoreAndCompare(harness, restoreTs, load.awaitLedger());
+        return restoreAndCompare(harness, standby, restoreTs, load.awaitLedger());
       }
     }
   }
@@ -120,7 +148,8 @@ public final class Demo {
     }
   }
 
-  private DemoResult restoreAndCompare(BackupHarness harness, long restoreTs, LedgerResult ledger)
+  private DemoResult restoreAndCompare(
+      BackupHarness harness, StandbyCommands standby, long restoreTs, LedgerResult ledger)
       throws IOException, InterruptedException {
     harness.waitForCheckpoint();
     progress.accept("7. Destroying the cluster; only the backup storage remains");
@@ -137,6 +166,25 @@ public final class Demo {
         expected.checksum().toString(),
         restored.toString(),
         ledger.committedCount(),
+        promoteAndCompare(harness, standby),
         LagSummary.fromSamples(samples));
+  }
+
+  private DemoResult.Promotion promoteAndCompare(BackupHarness harness, StandbyCommands standby)
+      throws IOException, InterruptedException {
+    progress.accept("9. Promoting the standby, and writing to it");
+    var _ = standby.awaitAppliedTs(0, MAX_LOAD_DURATION);
+    JsonNode output = standby.promoteStandby();
+    long promotedTs = output.get("promoted_ts").asLong();
+    ExpectedState expected = harness.computeExpectedStates(List.of(promotedTs)).getFirst();
+    try (var client = TidemarkClient.connect(standby.cluster().loadConfig())) {
+      StateChecksum checksum = client.openSnapshot().computeChecksum(KeyRanges.ALL);
+      CommitResult write =
+          client.runTransaction(it -> it.put(Key.ofUtf8("demo"), ByteString.EMPTY));
+      return new DemoResult.Promotion(
+          expected.matchesChecksum(checksum) && write instanceof CommitResult.Committed,
+          promotedTs,
+          output.get("elapsed_seconds").asDouble());
+    }
   }
 }

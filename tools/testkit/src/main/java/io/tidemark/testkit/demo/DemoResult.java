@@ -17,4 +17,11 @@ public record DemoResult(
     String expectedChecksum,
     String restoredChecksum,
     long paymentCount,
-    @JsonUnwrapped LagSummary lag) {}
+    @JsonUnwrapped Promotion promotion,
+    @JsonUnwrapped LagSummary lag) {
+  /**
+   * The standby is exact if it equals the history at {@code promotedTs}, and then takes a write.
+   */
+  public record Promotion(
+      boolean promotionExact, @JsonTimestamp long promotedTs, double promotionSeconds) {}
+}
