@@ -33,7 +33,7 @@ on four busy cores: 36 s from the election to the first publish, of which 17 s f
 
 The owner decodes every node's full state on its event loops. A probe of a connection waits in those loops too, so the connection looked dead, and a new one on another loop answered.
 Each replacement failed a subscription, whose successor sent the full state again. Comparing paths and opening connections took more samples than building the coverage map.
-That the real run had this cause is an inference from its symptoms; it was not repeated at full size.
+The benchmark has not completed at that size since the fix: a second run, at a load average of 350, took 90 s to its first publish and was stopped. That the real run had this cause is an inference from its symptoms; it was not repeated at full size.
 
 A process now lets its event loops handle all received data before it takes silence for a fault, and tests at most 128 connections at once.
 `PathSelectorTest.keepsAConnectionWhoseOwnEventLoopIsBusy` has the case, and failed before the fix with four event loops. Decoding on other threads was rejected: it removes only this one source of a busy loop.
@@ -43,7 +43,7 @@ A process now lets its event loops handle all received data before it takes sile
 Three nodes with 500 writes/s. ZooKeeper's leader, the placement leader, the owner and a node were paused together, three times. The maximum lag was 3.3, 3.1 and 4.7 s, and at most 0.42 s after their return.
 
 The logs of the worst case show a placement standby that waited a second for the paused metadata server, was refused by the two that were electing, and waited for the paused one again.
-A client now skips such a server for two timeouts.
+A client now skips such a server for two timeouts. Four later runs gave 4.1, 3.3, 2.7 and 3.1 s, and at most 0.66 s after the return, at a load average of 90 to 150. That is too few to show the gain.
 
 ## The merge of a rebuild
 
