@@ -90,7 +90,7 @@ would hand a shard back to a sidecar that is live but cannot upload, every ten s
 |---|---|---|
 | From a commit's acknowledgement to its publish, with 75 transfers/s and 15 migrations | p99 ≤ 1.5 s | p50 0.27 s in both; p99 0.48 and 0.47 s; at most 0.53 s |
 | Writes for each CPU second of the sidecars, from a backlog | ≥ 50,000 | Inserts of 260 bytes: 130,000 and 139,000. Updates, six times: 100,000 to 130,000. |
-| The servers' CPU for the backup, as a share of that for the writes | ≤ 3% | Inserts: 2.7% and 2.6%. Updates: 2.4% to 3.3%, with a median of 2.8%. |
+| The servers' CPU for the backup, as a share of that for the writes | ≤ 3% | Inserts: 2.7% and 2.6%. Updates: 2.4% to 3.1%, with a median of 2.8%. |
 | A restore of 1 million documents with two indexes besides `_id` | 1.3 times as fast as `mongorestore` | 8.4 and 8.7 s. `mongorestore` into a collection that was sharded first: 28.7 and 29.6 s with its default of one worker, **7.0 and 7.4 s with eight.** |
 
 The cost to the source is CPU time for bulk writes, which are the cheapest; throughput itself was not compared. An idle backup costs the four servers 0.05 cores in all, because it flushes four times a second also without writes.
