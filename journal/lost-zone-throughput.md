@@ -35,6 +35,8 @@ These are single runs on a shared machine.
 **The first pipeline halved the key's rate.** The client learned of a contended key only from a conflict. The early line met its predecessor's lock, found it committed a Raft round later,
 resolved it and succeeded, so the key was never shared. The client now learns from every lock.
 
+Alternating on a machine of their own, with `--concurrency 15`, 0.6.0 committed 60% and 61%, and 85d985f1 98%, 102% and 102%. A third run of 0.6.0 exceeded its time limit.
+
 ## What remains
 The delay was injected. Why Raft rounds doubled at full size was not shown; two thirds of the nodes then lead all groups, and each entry needs the only remaining follower.
 These fixes have not run at full size.

@@ -43,6 +43,15 @@ Three keys were offered 14 commits a second each, in a load of 70. This is one r
 Transactions without a hot key had the same p50. One key that was offered 100 a second committed 98, with a p50 of 0.31 s, on a busier machine.
 Release 0.6.0 reached 8.4 with six clients.
 
+Release 0.6.0 and 85d985f1 then alternated on a machine of their own. These figures include the [changes to `kv apply`](lost-zone-throughput.md). The host was contended during the first runs,
+and the first of 0.6.0 exceeded its limit of 80 s.
+
+| Load | 0.6.0 | 85d985f1 |
+|---|---|---|
+| One key, 100 offered: commits a second | 11.8, 11.9 | 102, 103, 99 |
+| Four keys at 14 a second: committed | 69%, 78% | 104%, 101%, 100% |
+| The same: commit p99 | 10.4, 11.7 s | 3.6, 0.44, 0.47 s |
+
 ## Costs and what remains
 - A blind prewrite or commit that meets a newer version scans the key's history back to its own timestamp.
 - A second hot key of the same transaction is exclusive, and as slow as before.
