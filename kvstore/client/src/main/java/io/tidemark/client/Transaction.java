@@ -112,9 +112,11 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
-   * Makes a concurrent write of {@code key} conflict with this transaction, as if it wrote that key
-   * too. If the transaction commits, no other has changed the key between its start and its commit,
-   * which rules out write skew. The key counts toward the limits of {@link #put}.
+   * Lets this transaction commit only if no other has changed {@code key} between its start and its
+   * commit, which rules out write skew. The key counts toward the limits of {@link #put}.
+   *
+   * <p>The lock leaves no record, so a concurrent transaction can still lock or write the key and
+   * commit afterward. To let only one of two transactions commit, both must write a common key.
    *
    * <p>While the cluster still runs a server of release 0.6.0, such a transaction aborts.
    */
