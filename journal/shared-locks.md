@@ -66,3 +66,9 @@ and the first of 0.6.0 exceeded its limit of 80 s.
 | Write the same value again | No protocol change, but the backup and its readers would see changes that nobody made. |
 | Read again at the commit timestamp | The commit could no longer move to a later timestamp, so the backup could starve it. |
 | **A lock without a write** | Built. It has its own field, because a server of 0.6.0 would take a mutation without a value for a delete. The client aborts unless the answer confirms the lock. |
+
+## The name of a lock without a write
+
+The method for `expect` was first called `lockKey`, and the manual said that it conflicts like a write. A model that tested it let two transactions lock one account and
+insert a payment each, and both committed, because the lock leaves no record. A record for each such commit would make it a mutex, at the price of a new kind of version in the
+store, its moves and its garbage collection. `expect` needs only the check, so the method is now `requireUnchanged`, which says what it does. A mutex is a write.

@@ -120,7 +120,7 @@ public final class Transaction implements AutoCloseable {
    *
    * <p>While the cluster still runs a server of release 0.6.0, such a transaction aborts.
    */
-  public void lockKey(Key key) {
+  public void requireUnchanged(Key key) {
     checkActive();
     writes.addLock(key);
   }

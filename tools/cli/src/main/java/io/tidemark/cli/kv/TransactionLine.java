@@ -67,7 +67,7 @@ record TransactionLine(
             if (!expected.equals(Optional.ofNullable(values.get(key)))) {
               throw new ConditionFailedException(key);
             }
-            transaction.lockKey(key);
+            transaction.requireUnchanged(key);
           });
     }
     writes.forEach(
