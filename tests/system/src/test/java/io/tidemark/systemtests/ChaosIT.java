@@ -8,6 +8,8 @@ import io.tidemark.testkit.checker.Guarantee;
 import io.tidemark.testkit.fault.FaultKind;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Locale;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,10 @@ class ChaosIT {
 
     assertThat(result.get("violations")).isEmpty();
     assertThat(result.get("rounds")).hasSizeGreaterThan(1);
-    assertThat(result.get("check_counts")).hasSameSizeAs(Guarantee.values());
+    // These runs have no standby.
+    assertThat(result.get("check_counts").propertyNames())
+        .map(name -> Guarantee.valueOf(name.toUpperCase(Locale.ROOT)))
+        .containsExactlyInAnyOrderElementsOf(
+            EnumSet.complementOf(EnumSet.of(Guarantee.EXACT_STANDBY)));
   }
 }
