@@ -103,3 +103,24 @@ reading the shards' ranges side by side is the next thing to try.
 
 A test hung once in `reshardCollection`, because an earlier test had left a killed member down and an index build waits for every member. Moving a range back to its donor waits 15 minutes for the orphans, unless the first move had `waitForDelete`.
 Only release 8.3.7 was run. Release 8.0 lacks `rawData`, which the restore sends, and is refused.
+
+## Bugs that a testing model found
+
+**A replica set that became a shard kept its checkpoint advancing,** and an export had 100 of 200 documents. The kind of the source was read once for each process.
+Reading it again at intervals would leave a window. `addShard` inserts `shardIdentity` before any data can move, so each read of the directory now looks for that document after its no-op.
+The reader also fails at the insert itself, which covers a conversion that was reversed during an outage. The task does not restart, because it needs another URL.
+
+**A time within `convertToCapped` restored an empty collection.** The server deletes the entry in `config.collections` and inserts it again. In between, the restore took the primary shard's collection,
+which is an empty placeholder after `moveCollection`. A rename over an unsharded collection likewise gave a state that was neither the one before nor the one after.
+The cause of both was a fallback where the primary shard's catalog and the routing table disagree. The restore now refuses such a time, except during a resharding, in which the routing table decides.
+This also refuses the moment of a harmless rename, because the catalog does not record whether it replaced a collection. One case is left: after the data shard has executed a drop,
+the placeholder looks like an empty collection that has left the routing table. It is restored empty, and the drop had already deleted its documents.
+
+**Three options failed a restore on every attempt.** A capped collection can exceed its cap, which only an insert enforces, so the target evicted documents. An index with `prepareUnique` that supports the shard key
+rejected the duplicates that it had kept in the source. And `collMod` cannot add a TTL to an index of a time series. Every option that deletes or rejects documents is now set after the comparison, and that index is built then.
+
+**A resumed restore lost options and views** if the operator had dropped the partial database: the inserts created the collections implicitly, and the comparison covers only documents.
+Creating them again would repeat `moveRange` on chunks that the balancer may have changed, and would not write the skipped rows. So a restore refuses to resume if a name is missing.
+
+**`task wait` succeeded for a time in the gap of an automatic restart,** because it compared the time only with the new checkpoint. It now fails for every time before the start of such an incarnation.
+That includes times that an earlier incarnation has, because the gap record describes only the last of several restarts.

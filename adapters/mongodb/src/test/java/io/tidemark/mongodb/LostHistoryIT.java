@@ -1,14 +1,20 @@
 package io.tidemark.mongodb;
 
+import static io.tidemark.mongodb.TestData.callWhenAvailable;
 import static io.tidemark.mongodb.TestData.runJson;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.mongodb.client.MongoClient;
+import io.tidemark.api.source.Shard;
+import io.tidemark.mongodb.capture.MongoSource;
+import io.tidemark.mongodb.client.MongoUrl;
 import io.tidemark.mongodb.demo.Bank;
 import io.tidemark.mongodb.demo.LocalMongo;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -66,6 +72,40 @@ class LostHistoryIT {
                   .output())
           .contains("before", "during");
       backup.runOnStorage("backup check --max-lag=1h").checkSuccess();
+      RunningBackup.Result waited = backup.runTaskUnchecked("wait --until=" + lostTs);
+      assertThat(waited.status()).isEqualTo(1);
+      assertThat(waited.output() + waited.errors()).contains("has lost history");
+      backup.runTask("wait --until=" + second.getString("checkpoint_ts").getValue());
+
+      assertConversionFailsTask(backup, client, url);
+    }
+  }
+
+  /** Inserts the document with which {@code addShard} makes a replica set a shard. */
+  private static void assertConversionFailsTask(
+      RunningBackup backup, MongoClient client, String url) {
+    try (var source = new MongoSource(new MongoUrl(url))) {
+      long beforeTs = callWhenAvailable(source::readTimestamp);
+      Shard shard =
+          callWhenAvailable(() -> source.readDirectory(beforeTs, Optional.empty()))
+              .shards()
+              .getFirst();
+      runJson(
+          client,
+          "admin",
+          "{insert: 'system.version', documents: [{_id: 'shardIdentity', shardName: 's0'}]}");
+      long convertedTs = Bank.readClusterTime(client);
+
+      RunningBackup.Result waited = backup.runTaskUnchecked("wait --until=now --timeout=3m");
+
+      assertThat(waited.output() + waited.errors()).contains("has become a shard");
+      assertThat(backup.runOnStorage("export --to=" + convertedTs).status()).isNotZero();
+      assertThatThrownBy(
+              () -> callWhenAvailable(() -> source.readDirectory(convertedTs, Optional.empty())))
+          .hasMessageContaining("has become a shard");
+      assertThatThrownBy(
+              () -> TestData.readCommits(() -> source.openReader(shard, beforeTs), convertedTs))
+          .hasMessageContaining("has become a shard");
     }
   }
 }

@@ -172,6 +172,14 @@ class MongoBackupIT {
   void holdsTheCheckpointBelowADelayedCommit() {
     bank.stopTransfers();
     MongoClient participant = getPrimary("s1");
+    // A commit is acknowledged before its participants have applied it.
+    await()
+        .atMost(RunningBackup.TIMEOUT)
+        .until(
+            () ->
+                getCollection(participant, "config.transactions")
+                        .countDocuments(createDocument("state", "prepared"))
+                    == 0);
     String failpoint = "hangBeforeCommitingTxn";
     int entryCount = TestData.setFailpoint(participant, failpoint, true, new BsonDocument());
     var transfer = CompletableFuture.runAsync(() -> bank.runTransfer(300, 900, 28));

@@ -31,7 +31,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Restores one backup of two shards into three shards, and into a replica set. */
 class MongoRestoreIT {
   private static final List<String> COLLECTIONS =
-      List.of("users", "events", "names", "clustered", "system.buckets.readings", "sessions");
+      List.of(
+          "users",
+          "events",
+          "names",
+          "clustered",
+          "system.buckets.readings",
+          "sessions",
+          "capped",
+          "duplicates");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path directory;
@@ -126,9 +134,19 @@ class MongoRestoreIT {
             "{collMod: 'readings', timeseries: {granularity: 'minutes'}}",
             "{insert: 'sessions', documents: [{_id: 1, end: {$date: '2100-01-01T00:00:00Z'}}]}",
             "{createIndexes: 'sessions', indexes: [{key: {end: 1}, name: 'expiry', expireAfterSeconds: 60}]}",
+            "{createIndexes: 'readings', indexes: [{key: {time: 1}, name: 'expiry', expireAfterSeconds: 1400000000, partialFilterExpression: {sensor: 1}}]}",
             "{create: 'capped', capped: true, size: 4096}",
+            "{insert: 'capped', documents: [{_id: 1}, {_id: 2}, {_id: 3}]}",
+            "{collMod: 'capped', cappedMax: 2}",
+            "{update: 'capped', updates: [{q: {}, u: {$set: {text: '%s'}}, multi: true}]}"
+                .formatted("x".repeat(3000)),
+            "{insert: 'duplicates', documents: [{_id: 1, key: 1}, {_id: 2, key: 1}]}",
+            "{createIndexes: 'duplicates', indexes: [{key: {key: 1}, name: 'by_key'}]}",
+            "{collMod: 'duplicates', index: {name: 'by_key', prepareUnique: true}}",
             "{create: 'adults', viewOn: 'users', pipeline: [{$match: {age: {$gt: 17}}}]}")
         .forEach(command -> runJson(router, database, command));
+    runJson(
+        router, "admin", "{shardCollection: '%s.duplicates', key: {key: 1}}".formatted(database));
   }
 
   private static Map<String, Multiset<ByteString>> readDocuments(MongoClient client) {
@@ -231,6 +249,10 @@ class MongoRestoreIT {
       restore.destroyForcibly().onExit().join();
       TestData.setFailpoint(client, "failCommand", false, new BsonDocument());
     }
+    runJson(client, "admin", "{renameCollection: 'large.blobs', to: 'large.renamed'}");
+    RunningBackup.Result missing = runRestore(url, options);
+    assertThat(missing.output() + missing.errors()).contains("the target has lost large.blobs");
+    runJson(client, "admin", "{renameCollection: 'large.renamed', to: 'large.blobs'}");
     runJson(client, "large", "{delete: 'blobs', deletes: [{q: {_id: 59}, limit: 1}]}");
     runJson(client, "large", "{insert: 'blobs', documents: [{_id: 'foreign'}]}");
 

@@ -74,10 +74,13 @@ final class RunningBackup implements AutoCloseable {
 
   @CanIgnoreReturnValue
   Result runTask(String arguments) {
+    return runTaskUnchecked(arguments).checkSuccess();
+  }
+
+  Result runTaskUnchecked(String arguments) {
     return runTidemark(
-            "task %s mongo --json --cluster=%s"
-                .formatted(arguments, directory.resolve("backup/cluster.toml")))
-        .checkSuccess();
+        "task %s mongo --json --cluster=%s"
+            .formatted(arguments, directory.resolve("backup/cluster.toml")));
   }
 
   Result runCluster(String arguments) {

@@ -64,6 +64,8 @@ final class CommitBuilder {
       addCommand(namespace, operation);
     } else if (Namespaces.isCaptured(group, namespace)) {
       addWrite(type, namespace, operation);
+    } else if (namespace.equals(ShardIdentity.NAMESPACE) && type.equals("i")) {
+      ShardIdentity.checkInsert(group, operation.getField("o").asDocument());
     } else if (namespace.equals("admin.system.version")
         && type.equals("u")
         && new BsonString("featureCompatibilityVersion")

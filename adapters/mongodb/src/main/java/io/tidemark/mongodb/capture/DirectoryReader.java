@@ -33,6 +33,8 @@ record DirectoryReader(Deployment deployment) {
     deployment.refreshClock();
     long closedTs = oplog.appendNote().timestamp();
     if (!root.isSharded()) {
+      // This read follows the note, so it finds every conversion up to closedTs.
+      ShardIdentity.checkAbsent(oplog.replicaSet());
       return new ShardDirectory(
           closedTs,
           List.of(

@@ -1,13 +1,16 @@
 package io.tidemark.mongodb.restore;
 
 import static io.tidemark.mongodb.client.Documents.createDocument;
+import static java.util.Objects.requireNonNull;
 
 import io.tidemark.mongodb.record.CatalogRecords;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt64;
 import org.bson.BsonMaxKey;
 import org.bson.BsonValue;
 
@@ -17,12 +20,19 @@ import org.bson.BsonValue;
  */
 record CollectionSchema(TargetClient target, StoredCollection collection) {
   private static final String EXPIRY = "expireAfterSeconds";
+  private static final String PREPARE_UNIQUE = "prepareUnique";
+  private static final long MAX_CAPPED_BYTES = 1L << 50;
   private static final BsonDocument SIMPLE_COLLATION = createDocument("locale", "simple");
 
   /** Shards it while it is empty, so that no document has to move. */
   void createCollection(List<String> shardNames) {
     BsonDocument options = CatalogRecords.copyDocument(collection.options());
     options.remove(EXPIRY);
+    if (hasCap()) {
+      // Only an insert enforces the cap, so the source can have been above it.
+      options.put("size", new BsonInt64(MAX_CAPPED_BYTES));
+      options.remove("max");
+    }
     if (collection.isTimeSeries()) {
       // The server derives these for the collection of the buckets.
       options
@@ -95,15 +105,31 @@ record CollectionSchema(TargetClient target, StoredCollection collection) {
     }
   }
 
-  /** Builds the indexes in one scan. None of them expires documents yet. */
+  private boolean hasCap() {
+    return collection.options().containsKey("capped") && collection.options().containsKey("size");
+  }
+
+  /** {@code collMod} cannot add a TTL to an index of a time series, so that index is built last. */
+  private boolean isDeferred(BsonDocument index) {
+    return collection.isTimeSeries() && index.containsKey(EXPIRY);
+  }
+
+  /** Builds the indexes in one scan, without the options that delete or reject stored documents. */
   void createIndexes(List<BsonDocument> indexes) {
+    buildIndexes(
+        indexes.stream().filter(index -> !isDeferred(index)).toList(),
+        Set.of(EXPIRY, PREPARE_UNIQUE));
+  }
+
+  private void buildIndexes(List<BsonDocument> indexes, Set<String> omittedOptions) {
     if (indexes.isEmpty()) {
       return;
     }
     List<BsonDocument> specifications = new ArrayList<>();
     for (BsonDocument index : indexes) {
       BsonDocument specification = CatalogRecords.copyDocument(index);
-      specification.keySet().removeAll(Set.of(EXPIRY, "ns"));
+      specification.keySet().removeAll(omittedOptions);
+      specification.remove("ns");
       if (collection.options().containsKey("collation")) {
         specification.putIfAbsent("collation", SIMPLE_COLLATION);
       }
@@ -125,17 +151,32 @@ record CollectionSchema(TargetClient target, StoredCollection collection) {
         || collection.indexes().stream().anyMatch(index -> index.containsKey(EXPIRY));
   }
 
-  void enableExpiry() {
+  /** Sets the options that delete or reject documents: the cap, TTLs and {@code prepareUnique}. */
+  void applyDeferredOptions() {
+    if (hasCap()) {
+      modifyCollection("cappedSize", collection.options().getNumber("size"));
+      if (collection.options().containsKey("max")) {
+        modifyCollection("cappedMax", collection.options().getNumber("max"));
+      }
+    }
+    buildIndexes(collection.indexes().stream().filter(this::isDeferred).toList(), Set.of());
     if (collection.options().containsKey(EXPIRY)) {
       modifyCollection(EXPIRY, collection.options().getNumber(EXPIRY));
     }
     for (BsonDocument index : collection.indexes()) {
-      if (index.containsKey(EXPIRY)) {
-        modifyCollection(
-            "index",
-            createDocument("name", index.getString("name"), EXPIRY, index.getNumber(EXPIRY)));
+      if (index.containsKey(EXPIRY) && !isDeferred(index)) {
+        modifyIndex(index, EXPIRY);
+      }
+      if (BsonBoolean.TRUE.equals(index.get(PREPARE_UNIQUE))) {
+        modifyIndex(index, PREPARE_UNIQUE);
       }
     }
+  }
+
+  private void modifyIndex(BsonDocument index, String option) {
+    modifyCollection(
+        "index",
+        createDocument("name", index.getString("name"), option, requireNonNull(index.get(option))));
   }
 
   private void modifyCollection(String option, BsonValue value) {

@@ -131,6 +131,26 @@ public final class MongoTarget implements LogicalTarget<MongoState> {
 
   @Override
   public void checkEmpty(MongoState state) {
+    Optional<String> existing = findNamespace(state, /* isPresent= */ true);
+    if (existing.isPresent()) {
+      throw new InvalidInputException(
+          "the target is not empty: it has %s; drop or rename that, or select other collections with --namespace"
+              .formatted(existing.get()));
+    }
+  }
+
+  @Override
+  public void checkCreated(MongoState state) {
+    Optional<String> missing = findNamespace(state, /* isPresent= */ false);
+    if (missing.isPresent()) {
+      throw new InvalidInputException(
+          "the target has lost %s, which the unfinished restore had created; to start again, drop the other restored collections and views, and delete the document in admin.tidemark_restore"
+              .formatted(missing.get()));
+    }
+  }
+
+  /** Returns the first namespace of {@code state} that the target has, or that it lacks. */
+  private Optional<String> findNamespace(MongoState state, boolean isPresent) {
     Map<String, Set<String>> namesByDatabase = new HashMap<>();
     for (String namespace : state.listClientNamespaces()) {
       Set<String> names =
@@ -143,12 +163,11 @@ public final class MongoTarget implements LogicalTarget<MongoState> {
                               .getDatabase(database)
                               .listCollectionNames()
                               .into(new HashSet<>())));
-      if (names.contains(Namespaces.getCollection(namespace))) {
-        throw new InvalidInputException(
-            "the target is not empty: it has %s; drop or rename that, or select other collections with --namespace"
-                .formatted(namespace));
+      if (names.contains(Namespaces.getCollection(namespace)) == isPresent) {
+        return Optional.of(namespace);
       }
     }
+    return Optional.empty();
   }
 
   @Override
@@ -283,7 +302,7 @@ public final class MongoTarget implements LogicalTarget<MongoState> {
   public void enableExpiry(MongoState state) {
     state
         .listCollections()
-        .forEach(collection -> new CollectionSchema(target, collection).enableExpiry());
+        .forEach(collection -> new CollectionSchema(target, collection).applyDeferredOptions());
   }
 
   @Override

@@ -145,17 +145,15 @@ public final class StoredCatalog {
                 && isSelected.test(StoredCollection.toClientNamespace(namespace));
     Map<String, StoredCollection> collections = new TreeMap<>();
     Set<ByteString> routedUuids = new HashSet<>();
-    Map<String, ByteString> droppedUuids = new HashMap<>();
+    Map<String, BsonDocument> entriesByNamespace = new HashMap<>();
     for (BsonDocument entry : routingDocuments.get(Namespaces.COLLECTIONS)) {
       String namespace = getText(entry, "_id");
+      entriesByNamespace.put(namespace, entry);
       if (!hasFlag(entry, MongoMergeOperator.DROPPED_FIELD)) {
         routedUuids.add(getUuid(entry));
         if (isRestored.test(namespace)) {
           collections.put(namespace, resolveRoutedCollection(entry));
         }
-      } else if (!hasFlag(entry, "unsplittable")) {
-        // Only an unsharded collection can leave the routing table and stay on the primary shard.
-        droppedUuids.put(namespace, getUuid(entry));
       }
     }
     for (GroupId group : catalogRecords.rowKeySet()) {
@@ -165,10 +163,10 @@ public final class StoredCatalog {
               (uuid, record) -> {
                 String namespace = getText(record, "ns");
                 if (isRestored.test(namespace)
-                    && !routedUuids.contains(uuid)
-                    && !uuid.equals(droppedUuids.get(namespace))
-                    && isPrimary(group, namespace)) {
-                  collections.putIfAbsent(
+                    && isPrimary(group, namespace)
+                    && isUntracked(
+                        namespace, uuid, entriesByNamespace.get(namespace), routedUuids)) {
+                  collections.put(
                       namespace, createCollection(namespace, uuid, Set.of(group), null));
                 }
               });
@@ -176,6 +174,54 @@ public final class StoredCatalog {
     return collections.values().stream()
         .filter(collection -> !hasFlag(collection.options(), "temp"))
         .toList();
+  }
+
+  /**
+   * Returns whether the primary shard's collection {@code uuid} is a whole collection that the
+   * routing table does not track. Throws {@link InvalidInputException} if a DDL command has changed
+   * only one of the two.
+   *
+   * @param entry the current or deleted document of {@code namespace} in {@code config.collections}
+   */
+  private boolean isUntracked(
+      String namespace,
+      ByteString uuid,
+      @Nullable BsonDocument entry,
+      Set<ByteString> routedUuids) {
+    if (entry != null && !hasFlag(entry, MongoMergeOperator.DROPPED_FIELD)) {
+      // A resharding changes the routing table first, and the shards have both UUIDs until it ends.
+      if (!uuid.equals(getUuid(entry)) && !entry.containsKey("reshardingFields")) {
+        throw createReplacementError(namespace);
+      }
+      return false;
+    }
+    if (routedUuids.contains(uuid)) {
+      // A rename has reached the shard, and may have dropped a collection of this name.
+      throw createReplacementError(namespace);
+    }
+    if (entry == null) {
+      return true;
+    }
+    // Only an unsharded collection can leave the routing table and stay on the primary shard.
+    if (!hasFlag(entry, "unsplittable")) {
+      return !uuid.equals(getUuid(entry));
+    }
+    // While another shard has the documents, the primary shard has an empty placeholder.
+    long shardCount =
+        routingDocuments.get(Namespaces.SHARDS).stream()
+            .map(shard -> groupsByShardName.get(getText(shard, "_id")))
+            .filter(group -> catalogRecords.contains(group, uuid))
+            .count();
+    if (shardCount > 1) {
+      throw createReplacementError(namespace);
+    }
+    return true;
+  }
+
+  private static InvalidInputException createReplacementError(String namespace) {
+    return new InvalidInputException(
+        "at that time a command was replacing %s, and had not reached all of its shards; choose a time a few seconds earlier or later, or other collections with --namespace"
+            .formatted(namespace));
   }
 
   private StoredCollection resolveRoutedCollection(BsonDocument entry) {
@@ -197,9 +243,7 @@ public final class StoredCatalog {
       String namespace, ByteString uuid, Set<GroupId> owners, @Nullable ChunkMap chunks) {
     if (owners.isEmpty()
         || !owners.stream().allMatch(owner -> catalogRecords.contains(owner, uuid))) {
-      throw new InvalidInputException(
-          "at that time a command was replacing %s, and had not reached all of its shards; choose a time a few seconds earlier or later, or other collections with --namespace"
-              .formatted(namespace));
+      throw createReplacementError(namespace);
     }
     List<BsonDocument> records =
         owners.stream().map(owner -> requireNonNull(catalogRecords.get(owner, uuid))).toList();

@@ -36,6 +36,7 @@ class MongoStateTest implements BackupRows {
   private static final GroupId PRIMARY = new GroupId(2);
   private static final GroupId OTHER = new GroupId(3);
   private static final BsonBinary ORDERS = new BsonBinary(new UUID(0, 1));
+  private static final BsonBinary REPLACEMENT = new BsonBinary(new UUID(0, 2));
 
   private final NavigableMap<Key, BsonDocument> rows = new TreeMap<>();
 
@@ -111,8 +112,22 @@ class MongoStateTest implements BackupRows {
     putCollection(OTHER, "shop.orders", ORDERS, createDocument("_id", 5));
   }
 
-  private List<String> listDocuments() {
-    MongoState state = new MongoAdapter().readState(this, List.of()).orElseThrow();
+  private void assertIsRefused(String namespace) {
+    assertThatThrownBy(this::listDocuments)
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("was replacing " + namespace);
+  }
+
+  private void removeCollections(GroupId group) {
+    rows.keySet()
+        .removeIf(
+            key ->
+                RecordKeys.parseGroup(key).equals(group)
+                    && !key.equals(RecordKeys.getShardKey(group)));
+  }
+
+  private List<String> listDocuments(String... patterns) {
+    MongoState state = new MongoAdapter().readState(this, List.of(patterns)).orElseThrow();
     List<String> documents = new ArrayList<>();
     readRows(
         state.getRanges(),
@@ -132,7 +147,42 @@ class MongoStateTest implements BackupRows {
   void keepsTheRoutedNameUntilARenameReachesTheRoutingTable() {
     putCollection(PRIMARY, "shop.renamed", ORDERS);
 
-    assertThat(listDocuments()).containsExactly("shop.orders 1", "shop.orders 5");
+    assertThat(listDocuments("shop.orders")).containsExactly("shop.orders 1", "shop.orders 5");
+    assertIsRefused("shop.renamed");
+  }
+
+  @Test
+  void refusesACollectionThatOnlyThePrimaryShardHasReplaced() {
+    putRouting(
+        Namespaces.CHUNKS,
+        createDocument(
+            "_id",
+            1,
+            "uuid",
+            ORDERS,
+            "min",
+            createDocument("_id", new BsonMinKey()),
+            "shard",
+            "s1"));
+    removeCollections(PRIMARY);
+    putCollection(PRIMARY, "shop.orders", REPLACEMENT, createDocument("_id", 9));
+    assertIsRefused("shop.orders");
+
+    putOrdersEntry("reshardingFields: {state: 'committing'}");
+    assertThat(listDocuments()).containsExactly("shop.orders 5");
+  }
+
+  @Test
+  void refusesThePlaceholderOfACollectionThatAnotherShardHas() {
+    putOrdersEntry("tidemarkDropped: true, unsplittable: true");
+    for (BsonBinary uuid : List.of(ORDERS, REPLACEMENT)) {
+      removeCollections(PRIMARY);
+      removeCollections(OTHER);
+      putCollection(PRIMARY, "shop.orders", uuid);
+      putCollection(OTHER, "shop.orders", uuid, createDocument("_id", 5));
+
+      assertIsRefused("shop.orders");
+    }
   }
 
   @Test
@@ -144,6 +194,8 @@ class MongoStateTest implements BackupRows {
 
   @Test
   void keepsAnUnshardedCollectionThatHasLeftTheRoutingTable() {
+    // The rows of a removed shard stay in the backup.
+    rows.values().remove(createDocument("_id", "s1"));
     putOrdersEntry("tidemarkDropped: true, unsplittable: true");
     putRouting(
         Namespaces.COLLECTIONS,
@@ -154,14 +206,8 @@ class MongoStateTest implements BackupRows {
 
   @Test
   void refusesACollectionThatOneOwnerHasAlreadyReplaced() {
-    rows.keySet()
-        .removeIf(
-            key ->
-                RecordKeys.parseGroup(key).equals(OTHER)
-                    && !key.equals(RecordKeys.getShardKey(OTHER)));
+    removeCollections(OTHER);
 
-    assertThatThrownBy(this::listDocuments)
-        .isInstanceOf(InvalidInputException.class)
-        .hasMessageContaining("was replacing shop.orders");
+    assertIsRefused("shop.orders");
   }
 }

@@ -26,6 +26,7 @@ import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.status.StatusReader;
 import io.tidemark.coordinator.status.TaskLookup;
 import io.tidemark.metadata.topology.Member;
+import io.tidemark.registry.task.GapRecords;
 import io.tidemark.registry.task.RegistryState;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -106,6 +107,7 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
                               "task '%s' has been removed".formatted(request.getTask().getName())));
           long untilTs =
               request.hasUntilTs() ? request.getUntilTs() : context.sourceStore().fetchTimestamp();
+          checkOutsideGap(task, untilTs);
           var response = PollCheckpointResponse.newBuilder().setUntilTs(untilTs);
           try {
             flushAndPoll(task, untilTs).findCheckpointTs().ifPresent(response::setCheckpointTs);
@@ -115,6 +117,24 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
           }
           return response.build();
         });
+  }
+
+  /** After an automatic restart, the checkpoint says nothing about a time before the new start. */
+  private void checkOutsideGap(TaskRecord task, long untilTs) {
+    if (untilTs >= task.spec().startTs()) {
+      return;
+    }
+    new GapRecords(context.metadata())
+        .readGap(task.spec())
+        .ifPresent(
+            gap -> {
+              throw new TidemarkException(
+                  "task '%s' has lost history: no time after %s and before %s is restorable. Check an earlier time with 'tidemark backup resolve'"
+                      .formatted(
+                          task.getName(),
+                          Timestamps.format(gap.afterTs()),
+                          Timestamps.format(task.spec().startTs())));
+            });
   }
 
   private Checkpoint flushAndPoll(TaskRecord task, long untilTs) {

@@ -138,6 +138,10 @@ public final class LogicalRestore<S extends LogicalState> implements AutoCloseab
             "");
     if (findUnfinished().isPresent()) {
       findUnfinished().orElseThrow().checkResumedBy(claim);
+      if (progress.orElseThrow().stage() != Stage.CREATING) {
+        // A write could create a dropped namespace again, without its options.
+        retryStep(() -> target.checkCreated(state));
+      }
     } else {
       retryStep(() -> target.checkEmpty(state));
       if (!isDryRun) {

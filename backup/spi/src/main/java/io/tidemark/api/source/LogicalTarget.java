@@ -31,10 +31,16 @@ public interface LogicalTarget<S extends LogicalState> extends ProgressStore, Au
   /** Builds the indexes that expire no row. It runs concurrently with {@link #scanValues}. */
   void createIndexes(S state);
 
+  /**
+   * Throws {@code InvalidInputException} unless the target still has everything that {@link
+   * #createNamespaces} has created. A restore calls it before it resumes after that step.
+   */
+  void checkCreated(S state);
+
   /** Passes the documents of {@code namespace} to {@code consumer}, in any order. */
   void scanValues(S state, Key namespace, Consumer<ByteString> consumer);
 
-  /** Enables expiry, after the target has been found equal to the backup. */
+  /** Enables expiry and size limits, after the target has been found equal to the backup. */
   void enableExpiry(S state);
 
   @Override
