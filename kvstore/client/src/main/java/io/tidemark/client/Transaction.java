@@ -113,7 +113,8 @@ public final class Transaction implements AutoCloseable {
 
   /**
    * Lets this transaction commit only if no other has changed {@code key} between its start and its
-   * commit, which rules out write skew. The key counts toward the limits of {@link #put}.
+   * commit. That rules out write skew among transactions that all protect their reads. The key
+   * counts toward the limits of {@link #put}.
    *
    * <p>The lock leaves no record, so a concurrent transaction can still lock or write the key and
    * commit afterward. To let only one of two transactions commit, both must write a common key.

@@ -41,8 +41,8 @@ class MonitoringIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /**
-   * These exist only with TLS or an adapter, during a stall under load, or after an error or a
-   * move.
+   * These exist only with TLS, an adapter or a standby, during a stall under load, or after an
+   * error or a move.
    */
   private static final Set<String> CONDITIONAL_METRICS =
       Set.of(
@@ -50,6 +50,10 @@ class MonitoringIT {
           "tidemark_task_backlog_remaining_seconds",
           "tidemark_task_source_log_remaining_seconds",
           "tidemark_task_restart_timestamp_seconds",
+          "tidemark_standby_state",
+          "tidemark_standby_lag_seconds",
+          "tidemark_standby_delay_seconds",
+          "tidemark_standby_blocked",
           "tidemark_node_kv_errors_total",
           "tidemark_rpc_relayed_links",
           "tidemark_node_moves_total");

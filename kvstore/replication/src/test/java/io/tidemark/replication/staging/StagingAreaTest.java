@@ -114,6 +114,19 @@ class StagingAreaTest {
         .containsExactly(area.findFile(held).orElseThrow());
   }
 
+  /** Expected to fail: a claim does not keep a file through a long pause. */
+  @Test
+  void knownIssueLinksAClaimedFileAfterAPause() {
+    assertThat(tryDownload("intact")).isTrue();
+    assertThat(area.tryClaimFiles(List.of(FILE))).isTrue();
+
+    advanceTime(StagingArea.IDLE_LIFETIME);
+    area.deleteExpiredFiles();
+
+    assertThatThrownBy(() -> area.linkFile(FILE, directory.resolve("link")))
+        .hasMessageContaining("has expired");
+  }
+
   private boolean tryDownload(String node) {
     return !area.requestFile(FileLocation.newBuilder().setFile(FILE).setNode(node).build())
         .isCompletedExceptionally();
