@@ -47,8 +47,7 @@ public final class NodeAdapter implements Closeable {
             Node.start(context, metadata, ClusterBacklogLimit.addLabels(labels, context), hooks));
     TaskRetention retention;
     try {
-      var successorWatch =
-          new SuccessorWatch(metadata, this::openStandbyStore, this::hostsLowestGroup);
+      var successorWatch = new SuccessorWatch(metadata, this::openStandbyStore, this::countNodes);
       parts.register(successorWatch::close);
       node.getGroups().setPrewriteCheck(new SuccessorGate(successorWatch)::checkPrewrite);
       retention =
@@ -103,6 +102,17 @@ public final class NodeAdapter implements Closeable {
 
   private StandbyStore openStandbyStore() {
     return new ClusterStandbyStore(context.getConfig(), metadata, context.getChannelPool());
+  }
+
+  /** Counts the nodes that have a replica, without I/O. */
+  private int countNodes() {
+    Set<String> nodes = new HashSet<>();
+    StoreMetadata.of(metadata)
+        .getGroupTable()
+        .getCachedValue()
+        .groups()
+        .forEach(group -> nodes.addAll(group.replicas()));
+    return nodes.size();
   }
 
   /** Selects a few nodes in different zones, whatever the size of the cluster. */

@@ -114,7 +114,15 @@ final class GroupState {
             this::commitRollbackWrite);
     standbyWriter =
         new StandbyWriter(
-            timestamps, regions, fences, versions, locks, outgoingMoves, changelog, splitKeyFinder);
+            timestamps,
+            regions,
+            fences,
+            versions,
+            locks,
+            outgoingMoves,
+            changelog,
+            splitKeyFinder,
+            lineage);
     garbageCollector =
         new GarbageCollector(
             storage, timestamps, regions, fences.getRoles(), versions, outgoingMoves);

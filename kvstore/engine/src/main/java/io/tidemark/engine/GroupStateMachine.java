@@ -120,7 +120,8 @@ public final class GroupStateMachine implements AutoCloseable {
     ProtocolVersion version = ProtocolVersion.fromNumber(Math.max(1, batch.getProtocolVersion()));
     updateState(
         state -> {
-          state.lineage.recordEntry(index, batch.getEpochId(), version);
+          state.lineage.recordEntry(
+              index, batch.getEpochId(), version, state.fences.getRoles().getFenceHistoryTs());
           for (Command command : batch.getCommandsList()) {
             results.add(CommandDispatcher.applyCommand(state, command, version, sstFile));
           }

@@ -1,6 +1,7 @@
 package io.tidemark.engine;
 
 import static io.tidemark.engine.TestCommands.createBeginMove;
+import static io.tidemark.engine.TestCommands.createClose;
 import static io.tidemark.engine.TestCommands.createCommit;
 import static io.tidemark.engine.TestCommands.createFinishMove;
 import static io.tidemark.engine.TestCommands.createPrewrite;
@@ -13,9 +14,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.tidemark.api.Change;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.proto.ChangeMessage;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.LaterWritesRequest;
+import io.tidemark.api.proto.LogPosition;
 import io.tidemark.api.proto.RangeRole;
 import io.tidemark.api.proto.RangeRole.Phase;
 import io.tidemark.api.proto.RoleStep;
@@ -28,7 +32,9 @@ import io.tidemark.engine.proto.OutgoingMove;
 import io.tidemark.engine.proto.Rejection;
 import io.tidemark.engine.storage.Table;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +72,17 @@ class StandbyTest extends GroupTestBase {
       replica.assertRejection(createBeginRestore("other"), Rejection.Reason.INVALID_ARGUMENT);
       replica.commitWrite("x=1", 2000);
     }
+  }
+
+  @Test
+  void snapshotFromBeforeAStopCannotReadTheErasedRange() {
+    group.applyCommands(createWrite(10, 20, "a=1@12"));
+    assertThat(group.readValue("a", 20)).isEqualTo("1");
+
+    group.applyCommands(createErase(), createStep(createRole(Phase.STOPPED).setEndTs(30)).build());
+
+    assertThat(group.readValue("a", 20)).isEqualTo("TIMESTAMP_TOO_OLD");
+    assertThat(group.readValue("a", 30)).isNull();
   }
 
   @Test
@@ -236,6 +253,39 @@ class StandbyTest extends GroupTestBase {
                             .getRole()
                             .getHasHistory()))
         .containsExactly(false, true);
+  }
+
+  @Test
+  void onlyAFenceKeepsTheEpochThatShowsAPublishedEntry() throws IOException {
+    TestGroup fenced = openGroup(3, RANGE);
+    TestGroup oldCopy = copyReplica(fenced);
+    fenced.applyCommands(createClose(20));
+    Lineage published = fenced.readLineage();
+    TestGroup unfenced = copyReplica(fenced);
+    fenced.applyCommands(createFence("fence", Phase.SUPERSEDED));
+    var entry =
+        LogPosition.newBuilder()
+            .setIndex(published.index())
+            .setEpochId(published.epochs().getLast().id());
+    Command inspection =
+        Command.newBuilder().setRoleStep(RoleStep.newBuilder().setInspectEntry(entry)).build();
+    Function<Integer, Stream<Boolean>> inspectInEpoch =
+        epochId ->
+            Stream.of(fenced, unfenced, oldCopy)
+                .map(
+                    replica ->
+                        replica.applyEntry(epochId, inspection).getFirst().getRole().getHasEntry());
+
+    assertThat(inspectInEpoch.apply(2)).containsExactly(true, true, false);
+
+    long laterTs = Timestamps.plus(20, Duration.ofHours(1));
+    for (TestGroup replica : List.of(fenced, unfenced, oldCopy)) {
+      replica.applyEntry(/* epochId= */ 3, createClose(laterTs), createRetention(laterTs, 0));
+    }
+    assertThat(inspectInEpoch.apply(3)).containsExactly(true, false, false);
+    assertThat(oldCopy.readLineage().conflictsWith(published))
+        .as("a conflict is no longer visible")
+        .isFalse();
   }
 
   private static Command createRangeStep(RoleStep.Builder step) {

@@ -17,6 +17,7 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.standby.StandbyRegistry;
 import io.tidemark.runtime.text.Json;
+import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import io.tidemark.testkit.history.ExpectedState;
@@ -29,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -165,19 +167,25 @@ class StandbyIT {
     }
   }
 
-  /** The first attempt cannot finish, because the source has no coordinator, and is aborted. */
+  /** Two attempts cannot finish, because the source has no coordinator. Each cluster aborts one. */
   private long switchOver(LocalCluster standby) {
     String source = "--source-cluster=" + first.getConfigFile();
     first.killProcess("coordinator-1");
-    await()
-        .atMost(TIMEOUT)
-        .untilAsserted(
-            () ->
-                runOnCluster(standby, "standby promote --yes --timeout=1s", source)
-                    .assertFailure(ExitCode.FAILURE, "the source's last commit"));
-    runOnCluster(first, "kv delete unused/1").assertFailure(ExitCode.FAILURE, "switchover");
-    runOnCluster(standby, "standby promote --abort").assertSuccess();
-    runOnCluster(first, "kv delete unused/1").assertSuccess();
+    for (LocalCluster aborting : List.of(first, standby)) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  runOnCluster(standby, "standby promote --yes --timeout=1s", source)
+                      .assertFailure(ExitCode.FAILURE, "the source's last commit"));
+      runOnCluster(first, "kv delete unused/1").assertFailure(ExitCode.FAILURE, "switchover");
+      if (aborting.equals(standby)) {
+        detachWithoutStorageAccess(standby);
+      }
+      runOnCluster(aborting, "standby promote --abort").assertSuccess();
+      runOnCluster(first, "kv delete unused/1").assertSuccess();
+      runOnCluster(standby, "standby promote --abort").assertSuccess();
+    }
     first.startProcess("coordinator-1");
 
     long promotedTs = promoteStandby(standby, source);
@@ -185,6 +193,16 @@ class StandbyIT {
     runOnCluster(standby, "standby promote --abort").assertFailure(ExitCode.FAILURE, "is final");
     runOnCluster(first, "kv put a 1").assertFailure(ExitCode.FAILURE, "successor");
     return promotedTs;
+  }
+
+  /** A command that cannot read the backup does not know that it is lost. Both are dry runs. */
+  private static void detachWithoutStorageAccess(LocalCluster standby) {
+    Cli cli = fixture.getCli().withEnvironment(Map.of("AWS_SECRET_ACCESS_KEY", "incorrect"));
+    String cluster = "--cluster=" + standby.getConfigFile();
+    CliResult refused = cli.run("standby", "promote", "--detach", cluster);
+    refused.assertFailure(ExitCode.FAILURE, "has begun with --source-cluster");
+    assertThat(refused.stderr()).contains("--lost-storage");
+    cli.run("standby", "promote", "--detach", "--lost-storage", cluster).assertSuccess();
   }
 
   private void takeOverLostCluster(LocalCluster source, LocalCluster standby) {
@@ -225,7 +243,8 @@ class StandbyIT {
   private void failBack(LocalCluster second, LocalCluster current) throws IOException {
     Path unchangedFile = directory.resolve("unchanged");
     Path lostFile = directory.resolve("lost");
-    startStandby(first, "--rewind", "--save-changes=" + unchangedFile);
+    JsonNode unchanged = startStandby(first, "--rewind", "--save-changes=" + unchangedFile);
+    assertThat(unchanged.get("rewind").asString()).isEqualTo("unchanged");
     startStandby(second, "--rewind", "--save-changes=" + lostFile);
     startStandby(second, "--rewind", "--save-changes=" + lostFile);
     assertThat(unchangedFile).isEmptyFile();
@@ -242,12 +261,13 @@ class StandbyIT {
     assertThat(readChecksum(first)).isEqualTo(readChecksum(second));
   }
 
-  private void startStandby(LocalCluster cluster, String... options) {
-    runOnCluster(
+  @CanIgnoreReturnValue
+  private JsonNode startStandby(LocalCluster cluster, String... options) {
+    return runOnCluster(
             cluster,
             "standby start --task=payments",
             ObjectArrays.concat(listStorageOptions(), options, String.class))
-        .assertSuccess();
+        .readJson();
   }
 
   @CanIgnoreReturnValue

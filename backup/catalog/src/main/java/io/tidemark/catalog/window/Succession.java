@@ -7,8 +7,10 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.EndCause;
 import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.checkpoint.Successor;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
@@ -42,8 +44,22 @@ public record Succession(ObjectStore store, BackupLayout layout, Encryption encr
     return checkpoint.lifecycle().successor().filter(this::isAuthentic);
   }
 
-  /** Throws {@link InvalidInputException} if {@link #tryRecordSuccessor} would refuse now. */
+  /**
+   * Throws {@link InvalidInputException} if another cluster has succeeded this incarnation's, in
+   * this incarnation or in a later one.
+   */
   public void checkSuccessor(String clusterId, Optional<String> replacedId) {
+    checkOwnSuccessor(clusterId, replacedId);
+    listLaterIncarnations()
+        .forEach(later -> openIncarnation(later).checkOwnSuccessor(clusterId, replacedId));
+  }
+
+  private Succession openIncarnation(Checkpoint other) {
+    return new Succession(
+        store, new BackupLayout(layout.task(), other.getIncarnation()), encryption);
+  }
+
+  private void checkOwnSuccessor(String clusterId, Optional<String> replacedId) {
     Optional<Successor> other =
         readSuccessor().filter(successor -> !isReplaceable(successor, clusterId, replacedId));
     if (other.isPresent()) {
@@ -51,6 +67,17 @@ public record Succession(ObjectStore store, BackupLayout layout, Encryption encr
           "cluster '%s' is already the successor of incarnation %s, and continues it as incarnation %s. If that cluster is lost, use that incarnation, or add --replace-successor %3$s"
               .formatted(other.get().clusterId(), layout.incarnation(), other.get().id()));
     }
+  }
+
+  /** Returns whether the cluster may still run this incarnation or a later one. */
+  public boolean mayStillRun() {
+    return mayStillRun(new BackupCatalog(store).readCheckpoint(layout))
+        || listLaterIncarnations().stream().anyMatch(Succession::mayStillRun);
+  }
+
+  private static boolean mayStillRun(Checkpoint checkpoint) {
+    return checkpoint.getState() != CheckpointState.REMOVED
+        || checkpoint.lifecycle().endCause().equals(Optional.of(EndCause.REPAIR));
   }
 
   /** Lists the readable incarnations that the same cluster has started after this one. */
@@ -74,13 +101,17 @@ public record Succession(ObjectStore store, BackupLayout layout, Encryption encr
 
   /**
    * Names the successor in those incarnations too, because a lost cluster looks only at its own.
+   *
+   * @return false if one of them names a successor other than {@code replacedId}
    */
-  public void fenceLaterIncarnations(IncarnationId child, String clusterId) {
-    for (Checkpoint later : listLaterIncarnations()) {
-      var _ =
-          new Succession(store, new BackupLayout(layout.task(), later.getIncarnation()), encryption)
-              .tryRecordSuccessor(child, clusterId, Optional.empty());
-    }
+  public boolean tryFenceLaterIncarnations(
+      IncarnationId child, String clusterId, Optional<String> replacedId) {
+    return listLaterIncarnations().stream()
+        .allMatch(
+            later ->
+                openIncarnation(later)
+                    .tryRecordSuccessor(child, clusterId, replacedId)
+                    .isPresent());
   }
 
   /**

@@ -11,6 +11,7 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.EndCause;
 import io.tidemark.archive.checkpoint.Successor;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
@@ -25,7 +26,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,26 +79,58 @@ class SuccessionTest {
 
   @Test
   void fencesOnlyTheLaterIncarnationsOfTheSameCluster() {
-    Map<String, Succession> others = new TreeMap<>();
-    for (String name : List.of("old-0", "old-2", "other-2")) {
-      var layout = new BackupLayout(LAYOUT.task(), new IncarnationId(name));
-      String[] parts = name.split("-", -1);
-      new CheckpointStore(store, layout)
-          .createCheckpoint(
-              new TaskDescriptor(
-                  layout.task(),
-                  layout.incarnation(),
-                  parts[0],
-                  Long.parseLong(parts[1]),
-                  Optional.empty(),
-                  /* encrypted= */ true));
-      others.put(name, new Succession(store, layout, succession.encryption()));
-    }
+    Map<String, Succession> others =
+        Maps.toMap(List.of("old-0", "old-2", "other-2"), this::createIncarnation);
 
-    succession.fenceLaterIncarnations(FIRST, "a");
+    assertThat(succession.tryFenceLaterIncarnations(FIRST, "a", Optional.empty())).isTrue();
 
     assertThat(Maps.filterValues(others, other -> other.readSuccessor().isPresent()))
         .containsOnlyKeys("old-2");
+  }
+
+  @Test
+  void refusesASecondSuccessorOfTheClusterThroughAnEarlierIncarnation() {
+    Succession later = createIncarnation("old-2");
+    assertThat(later.tryRecordSuccessor(FIRST, "a", Optional.empty())).isPresent();
+
+    assertThatThrownBy(() -> succession.checkSuccessor("b", Optional.empty()))
+        .hasMessageContainingAll("incarnation old-2", "--replace-successor first");
+    succession.checkSuccessor("b", Optional.of("first"));
+    assertThat(succession.tryFenceLaterIncarnations(SECOND, "b", Optional.empty())).isFalse();
+    assertThat(succession.tryFenceLaterIncarnations(SECOND, "b", Optional.of("first"))).isTrue();
+    assertThat(later.readSuccessor().map(Successor::child)).contains(SECOND);
+  }
+
+  @Test
+  void clusterMayRunUntilEachLaterIncarnationHasEnded() {
+    Succession later = createIncarnation("old-2");
+    assertThat(succession.tryRecordSuccessor(FIRST, "a", Optional.empty())).isPresent();
+    assertThat(succession.mayStillRun()).isTrue();
+
+    assertThat(later.tryRecordSuccessor(FIRST, "a", Optional.empty())).isPresent();
+    assertThat(succession.mayStillRun()).isFalse();
+
+    Succession repaired = createIncarnation("old-3");
+    new CheckpointStore(store, repaired.layout())
+        .updateCheckpoint(
+            current -> CheckpointTransitions.closeCheckpoint(current, current, EndCause.REPAIR));
+    assertThat(succession.mayStillRun()).isTrue();
+  }
+
+  /** {@code name} has the form {@code CLUSTER_ID-START_TS}. */
+  private Succession createIncarnation(String name) {
+    var layout = new BackupLayout(LAYOUT.task(), new IncarnationId(name));
+    String[] parts = name.split("-", -1);
+    new CheckpointStore(store, layout)
+        .createCheckpoint(
+            new TaskDescriptor(
+                layout.task(),
+                layout.incarnation(),
+                parts[0],
+                Long.parseLong(parts[1]),
+                Optional.empty(),
+                /* encrypted= */ true));
+    return new Succession(store, layout, succession.encryption());
   }
 
   @Test

@@ -4,9 +4,6 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.CheckpointState;
-import io.tidemark.archive.checkpoint.EndCause;
-import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.window.Succession;
@@ -33,14 +30,10 @@ public record Takeover(@Nullable String lostClusterId, @Nullable String replaced
   /** Throws {@link InvalidInputException} unless {@code clusterId} may succeed {@code parent}. */
   void checkParent(Backup parent, String clusterId) {
     TaskDescriptor task = parent.checkpoint().task();
-    Lifecycle lifecycle = parent.checkpoint().lifecycle();
     openSuccession(parent).checkSuccessor(clusterId, Optional.ofNullable(replacedSuccessor));
     if (lostClusterId != null) {
       Succession.checkLostCluster(task, lostClusterId);
-    } else if (lifecycle.state() != CheckpointState.REMOVED
-        || lifecycle.endCause().equals(Optional.of(EndCause.REPAIR))
-        || openSuccession(parent).listLaterIncarnations().stream()
-            .anyMatch(later -> later.getState() != CheckpointState.REMOVED)) {
+    } else if (openSuccession(parent).mayStillRun()) {
       throw new InvalidInputException(
           "cluster '%s' may still run incarnation %s or a later one, and --continue-backup makes it read-only. If it is lost, add --lost-cluster %1$s; in a drill, omit --continue-backup"
               .formatted(task.clusterId(), task.incarnation()));
@@ -50,17 +43,17 @@ public record Takeover(@Nullable String lostClusterId, @Nullable String replaced
   /** Ends the parent in favor of {@code child}. */
   void recordSuccessor(
       RecoveryPoint point, RecoveryTarget target, IncarnationId child, String clusterId) {
+    Succession succession = openSuccession(point.backup());
+    Optional<String> replacedId = Optional.ofNullable(replacedSuccessor);
     Checkpoint ended =
-        openSuccession(point.backup())
-            .tryRecordSuccessor(child, clusterId, Optional.ofNullable(replacedSuccessor))
+        succession
+            .tryRecordSuccessor(child, clusterId, replacedId)
+            .filter(_ -> succession.tryFenceLaterIncarnations(child, clusterId, replacedId))
             .orElseThrow(
                 () ->
                     new InvalidInputException(
                         "another cluster has just become the successor of incarnation "
                             + point.backup().layout().incarnation()));
-    if (lostClusterId != null) {
-      openSuccession(point.backup()).fenceLaterIncarnations(child, clusterId);
-    }
     if (!(target instanceof RecoveryTarget.At)
         && ended.getBaselineTs() > point.backup().getCheckpointTs()) {
       throw new CheckpointAdvancedException();

@@ -129,14 +129,14 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
   public OptionalLong recordSuccessor(String storageUrl, Promotion promotion) {
     Succession succession = getBackup(storageUrl).getSuccession();
     String clusterId = target.config().clusterId();
+    Optional<String> replacedId = Optional.ofNullable(promotion.request().replacedSuccessor());
     Optional<Checkpoint> ended =
-        succession.tryRecordSuccessor(
-            spec.deriveChildId(),
-            clusterId,
-            Optional.ofNullable(promotion.request().replacedSuccessor()));
-    if (ended.isPresent()) {
-      succession.fenceLaterIncarnations(spec.deriveChildId(), clusterId);
-    }
+        succession
+            .tryRecordSuccessor(spec.deriveChildId(), clusterId, replacedId)
+            .filter(
+                _ ->
+                    succession.tryFenceLaterIncarnations(
+                        spec.deriveChildId(), clusterId, replacedId));
     return ended.stream().mapToLong(Checkpoint::getBaselineTs).findFirst();
   }
 

@@ -3,17 +3,21 @@ package io.tidemark.restore.standby;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.api.restore.StandbyStore.RewindKind;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
@@ -81,9 +85,8 @@ final class Rewind {
             .reserveRestore(requested.toReservation());
     file.checkCreatable();
     fenceRanges(link.incarnation());
-    // After a loss of entries, the store need not have the state that its backup has.
     RewindKind kind =
-        hasBase && WriteLosses.of(cluster.metadata()).readState().lossCount() == 0
+        hasBase && hasPublishedWrites(child.openParent())
             ? cluster.store().planRewind(ranges, link.restoredTs())
             : RewindKind.RESEED;
     file.writeChanges(
@@ -99,6 +102,21 @@ final class Rewind {
     return kind == RewindKind.RESEED
         ? requested.withRewind(rewind, requested.seedIncarnation(), requested.seedTs())
         : requested.withRewind(rewind, child.layout().incarnation(), link.restoredTs());
+  }
+
+  /**
+   * A cluster with the source's ID can have lost entries, or run on new or older disks. So each
+   * group must show that it has the log that {@code parent} has published.
+   */
+  private boolean hasPublishedWrites(Backup parent) {
+    Map<GroupId, Lineage> lineages =
+        Maps.filterValues(
+            parent.checkpoint().publication().map(Publication::lineages).orElse(Map.of()),
+            Lineage::isTracked);
+    return WriteLosses.of(cluster.metadata()).readState().lossCount() == 0
+        && !lineages.isEmpty()
+        && lineages.keySet().containsAll(parent.checkpoint().streams().keySet())
+        && cluster.store().containsLineages(lineages);
   }
 
   private void fenceRanges(IncarnationId parent) {

@@ -9,6 +9,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.encryption.Encryption;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ public final class StandbyDriver implements AutoCloseable {
    * With neither {@code sourceConfig} nor {@code lostClusterId}, the standby detaches.
    *
    * @param requestedTs 0 for the latest time
+   * @param isStorageLost whether the operator states that an unreadable backup will not return
    * @param timeout the longest wait in one step
    */
   public record PromotionOptions(
@@ -60,6 +63,7 @@ public final class StandbyDriver implements AutoCloseable {
       @Nullable String lostClusterId,
       long requestedTs,
       @Nullable String replacedSuccessor,
+      boolean isStorageLost,
       Duration timeout) {
     public Promotion.Mode mode() {
       if (sourceConfig != null) {
@@ -273,12 +277,36 @@ public final class StandbyDriver implements AutoCloseable {
   }
 
   /**
-   * Aborts a planned switchover, and returns false if none is in progress.
+   * Aborts a planned switchover to this cluster or else from it, and returns false if none is in
+   * progress.
    *
    * @param sourceConfig null for the file with which the switchover began
    */
   public boolean abortPromotion(@Nullable Path sourceConfig, Coordinators coordinators) {
-    return new StandbyPromoter(cluster, coordinators, _ -> {}).abortPromotion(sourceConfig);
+    boolean isTarget =
+        sourceConfig != null
+            || registry
+                .findRecord()
+                .filter(
+                    record ->
+                        record.promotion() != null
+                            && record.phase() != StandbyRecord.Phase.PROMOTED)
+                .isPresent();
+    return (!isTarget && tryRemoveOwnFences())
+        || new StandbyPromoter(cluster, coordinators, _ -> {}).abortPromotion(sourceConfig);
+  }
+
+  /** It needs no standby, because the source's deciding group orders an abort and a final fence. */
+  private boolean tryRemoveOwnFences() {
+    Set<StandbyStore.Fence> fences = cluster.store().listOpenFences();
+    for (StandbyStore.Fence fence : fences) {
+      if (!cluster.store().tryRemoveFence(fence)) {
+        throw new InvalidInputException(
+            "promotion %s is final; run it again on the standby to finish it"
+                .formatted(fence.id()));
+      }
+    }
+    return !fences.isEmpty();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
@@ -81,7 +82,11 @@ record StandbyPromoter(
     if (options.mode() == Mode.DETACH
         && pending != null
         && observed.phase() == Phase.FOLLOWING
-        && !isBackupUsable(observed, effects)) {
+        && isBackupLost(observed, effects, options.isStorageLost())) {
+      if (pending.request().mode() == Mode.PLANNED) {
+        progress.accept(
+            "warning: the replaced switchover may have left the source read-only; run 'tidemark standby promote --abort' with the source's file as --cluster.");
+      }
       Promotion.Request request = createRequest(options, List.of());
       return stored -> stored.cancelPromotion(pending).beginPromotion(id, request);
     }
@@ -114,14 +119,27 @@ record StandbyPromoter(
     };
   }
 
-  /** A promotion whose backup is gone cannot finish, so {@code --detach} may replace it. */
-  private static boolean isBackupUsable(StandbyRecord record, PromotionEffects effects) {
+  /**
+   * A promotion whose backup is gone cannot finish, so {@code --detach} may replace it. An error
+   * other than damage can be transient, so only the operator can state that it is a loss.
+   */
+  private boolean isBackupLost(
+      StandbyRecord record, PromotionEffects effects, boolean isStorageLost) {
+    if (record.blocker() != null
+        && record.blocker().reason() == StandbyRecord.Reason.BACKUP_DAMAGED) {
+      return true;
+    }
     try {
-      return effects.getBackup().openBackup().getCheckpointTs() >= record.assignedTs()
-          && (record.blocker() == null
-              || record.blocker().reason() != StandbyRecord.Reason.BACKUP_DAMAGED);
-    } catch (TidemarkException _) {
-      return false;
+      return effects.getBackup().openBackup().getCheckpointTs() < record.assignedTs();
+    } catch (DamagedBackupException _) {
+      return true;
+    } catch (TidemarkException e) {
+      if (!isStorageLost) {
+        progress.accept(
+            "warning: cannot read the backup: %s. If it is lost permanently, add --lost-storage to replace the promotion in progress."
+                .formatted(e.getMessage()));
+      }
+      return isStorageLost;
     }
   }
 
@@ -268,7 +286,8 @@ record StandbyPromoter(
       if (configFile != null && sourceConfig != null) {
         checkSourceCluster(
             effects.getBackup().readCheckpoint().task(),
-            new StandbyDriver.PromotionOptions(configFile, null, 0, null, Duration.ZERO));
+            new StandbyDriver.PromotionOptions(
+                configFile, null, 0, null, /* isStorageLost= */ false, Duration.ZERO));
       }
       new PromotionRunner(effects).abortPromotion(record);
       return true;

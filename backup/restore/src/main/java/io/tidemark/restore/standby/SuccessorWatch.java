@@ -27,7 +27,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,19 +36,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Looks for a successor in the storage of each of a cluster's tasks, also a failed one, and fences
- * the task's ranges if it finds one. Every node looks once before it takes writes. Afterward only a
- * few look, and they replicate the fence. Thread-safe.
+ * the task's ranges if it finds one. Every node looks once before it takes writes. Afterward a
+ * sample of the nodes looks in each interval, and replicates the fence. Thread-safe.
  */
 public final class SuccessorWatch implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SuccessorWatch.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  /** How many nodes read the storage in one interval, on average. A smaller cluster's all do. */
+  private static final int SAMPLE_NODE_COUNT = 8;
 
   /** Storage that does not answer delays the first writes of a restarted node for this long. */
   private static final Duration FIRST_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
   private final TaskRegistry registry;
   private final Supplier<StandbyStore> storeOpener;
-  private final BooleanSupplier isPoller;
+  private final IntSupplier nodeCounter;
   private final Stopwatch sinceStart = Stopwatch.createStarted();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<IncarnationId, TaskCheck> checksByIncarnation = new ConcurrentHashMap<>();
@@ -60,12 +64,12 @@ public final class SuccessorWatch implements AutoCloseable {
   private volatile boolean hasStarted;
 
   public SuccessorWatch(
-      MetadataClient metadata, Supplier<StandbyStore> storeOpener, BooleanSupplier isPoller) {
+      MetadataClient metadata, Supplier<StandbyStore> storeOpener, IntSupplier nodeCounter) {
     this.registry = TaskRegistry.of(metadata);
     this.storeOpener = storeOpener;
-    this.isPoller = isPoller;
+    this.nodeCounter = nodeCounter;
     firstChecks = updateChecks(registry.readState());
-    firstChecks.forEach(TaskCheck::startCheck);
+    firstChecks.forEach(check -> check.startCheck(/* replicatesFence= */ drawPoll()));
     pollTask = PeriodicTask.start("successor-watch", POLL_INTERVAL, this::pollTasks);
   }
 
@@ -98,9 +102,14 @@ public final class SuccessorWatch implements AutoCloseable {
 
   private void pollTasks() {
     List<TaskCheck> checks = updateChecks(registry.getCachedState());
-    if (isPoller.getAsBoolean()) {
-      checks.forEach(TaskCheck::startCheck);
+    if (!checks.isEmpty() && drawPoll()) {
+      checks.forEach(check -> check.startCheck(/* replicatesFence= */ true));
     }
+  }
+
+  /** Any fixed set of nodes can be lost while others take writes, so each sample is random. */
+  private boolean drawPoll() {
+    return ThreadLocalRandom.current().nextDouble() * nodeCounter.getAsInt() < SAMPLE_NODE_COUNT;
   }
 
   private List<TaskCheck> updateChecks(RegistryState state) {
@@ -141,12 +150,12 @@ public final class SuccessorWatch implements AutoCloseable {
       this.spec = spec;
     }
 
-    void startCheck() {
+    void startCheck(boolean replicatesFence) {
       if (idlePermit.tryAcquire()) {
         executor.execute(
             () -> {
               try {
-                runCheck();
+                runCheck(replicatesFence);
               } catch (RuntimeException e) {
                 // The task's status already reports a fault of its storage.
                 logger.debug("Cannot look for a successor of task {}", spec.name(), e);
@@ -159,15 +168,15 @@ public final class SuccessorWatch implements AutoCloseable {
       }
     }
 
-    private void runCheck() {
+    private void runCheck(boolean replicatesFence) {
       if (fence == null) {
         openSuccession().readSuccessor().ifPresent(this::addFence);
         hasRun = true;
       }
       StandbyStore.Fence found = fence;
-      if (found != null && !isReplicated && isPoller.getAsBoolean()) {
+      if (found != null && !isReplicated && replicatesFence) {
         try (StandbyStore store = storeOpener.get()) {
-          var _ = store.tryFinalizeFence(found); // Only a rewind can have ended it.
+          store.setFinalFence(found);
           isReplicated = true;
         }
       }

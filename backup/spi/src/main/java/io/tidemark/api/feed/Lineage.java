@@ -70,6 +70,15 @@ public record Lineage(long index, long closedTs, List<LeaderEpoch> epochs) {
         || other.findEpoch(index).filter(epoch -> epoch.id() != epochs.getLast().id()).isPresent();
   }
 
+  /**
+   * Returns whether this prefix has an entry of epoch {@code epochId} at {@code entryIndex}, and so
+   * all entries before it. Unlike the absence of a conflict, this is false for a dropped epoch.
+   */
+  public boolean containsEntry(long entryIndex, long epochId) {
+    return entryIndex <= index
+        && findEpoch(entryIndex).filter(epoch -> epoch.id() == epochId).isPresent();
+  }
+
   /** Returns whether this lineage has entries that the later log of {@code other} has lost. */
   public boolean isSupersededBy(Lineage other) {
     return closedTs < other.closedTs && conflictsWith(other);

@@ -2,13 +2,16 @@ package io.tidemark.api.restore;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.Lineage;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -108,10 +111,25 @@ public interface StandbyStore extends AutoCloseable {
   /** Sets {@code fence} permanently, or returns false if it has been removed. */
   boolean tryFinalizeFence(Fence fence);
 
+  /**
+   * Sets a {@code fence} that no one can remove, so it needs no deciding group. A group that does
+   * not answer delays no other, and the method throws only once the others have the fence.
+   */
+  void setFinalFence(Fence fence);
+
+  /** Returns the fences that are neither final nor removed in at least one group. */
+  Set<Fence> listOpenFences();
+
   /** Removes {@code fence} permanently, or returns false if it is final. */
   boolean tryRemoveFence(Fence fence);
 
-  /** Chooses how drained and fenced {@code ranges} return to {@code timestamp}. */
+  /** Returns whether each group can show that its log begins with its tracked lineage. */
+  boolean containsLineages(Map<GroupId, Lineage> lineages);
+
+  /**
+   * Chooses how drained and fenced {@code ranges} return to {@code timestamp}. They must have every
+   * write up to that time; see {@link #containsLineages}.
+   */
   RewindKind planRewind(KeyRanges ranges, long timestamp);
 
   /**

@@ -1,14 +1,18 @@
 package io.tidemark.backupadapter.standby;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.proto.ChangeMessage;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.LogPosition;
 import io.tidemark.api.proto.RangeRole;
 import io.tidemark.api.proto.RangeRole.Phase;
 import io.tidemark.api.proto.RoleProgress;
@@ -29,8 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A Tidemark cluster as a standby, or as a source that one succeeds. */
 public final class ClusterStandbyStore implements StandbyStore {
@@ -184,7 +190,7 @@ public final class ClusterStandbyStore implements StandbyStore {
     caller.runSteps(
         standby.ranges(),
         _ -> List.of(RoleStep.newBuilder().setRole(stopping).setErase(true).build()));
-    caller.broadcastRole(createRole(standby, Phase.STOPPED).build());
+    caller.broadcastRole(createRole(standby, Phase.STOPPED).setEndTs(fetchTimestamp()).build());
   }
 
   private RangeRole.Builder createRole(Standby standby, Phase phase) {
@@ -228,6 +234,22 @@ public final class ClusterStandbyStore implements StandbyStore {
   }
 
   @Override
+  public void setFinalFence(Fence fence) {
+    caller.broadcastRoleIndependently(createRole(fence, Phase.SUPERSEDED));
+  }
+
+  @Override
+  public Set<Fence> listOpenFences() {
+    return caller.broadcastStep(RoleStep.getDefaultInstance()).stream()
+        .flatMap(progress -> progress.getOpenFencesList().stream())
+        .map(
+            role ->
+                new Fence(
+                    role.getId(), KeyRanges.fromMessages(role.getRangesList()), role.getReason()))
+        .collect(Collectors.toSet());
+  }
+
+  @Override
   public boolean tryRemoveFence(Fence fence) {
     return tryEndFence(fence, Phase.UNFENCED);
   }
@@ -249,6 +271,22 @@ public final class ClusterStandbyStore implements StandbyStore {
         .addAllRanges(fence.ranges().toMessages())
         .setReason(fence.reason())
         .build();
+  }
+
+  @Override
+  public boolean containsLineages(Map<GroupId, Lineage> lineages) {
+    Map<GroupId, RoleStep> steps =
+        Maps.transformValues(lineages, ClusterStandbyStore::createEntryInspection);
+    return Set.copyOf(caller.listGroups()).containsAll(steps.keySet())
+        && caller.runGroupSteps(steps).stream().allMatch(RoleProgress::getHasEntry);
+  }
+
+  private static RoleStep createEntryInspection(Lineage lineage) {
+    var lastEntry =
+        LogPosition.newBuilder()
+            .setIndex(lineage.index())
+            .setEpochId(lineage.epochs().getLast().id());
+    return RoleStep.newBuilder().setInspectEntry(lastEntry).build();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -14,6 +15,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.GroupRoleGrpc;
 import io.tidemark.api.proto.LaterWritesRequest;
 import io.tidemark.api.proto.LaterWritesResponse;
@@ -45,6 +47,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -78,7 +81,7 @@ final class RoleCaller {
     return decidingGroup.get();
   }
 
-  private List<GroupId> listGroups() {
+  List<GroupId> listGroups() {
     return groupTable.readValue().groups().stream().map(GroupAssignment::group).sorted().toList();
   }
 
@@ -96,20 +99,50 @@ final class RoleCaller {
         .toList();
   }
 
+  /** As {@link #broadcastRole}, but the failure of a group neither delays nor cancels a call. */
+  void broadcastRoleIndependently(RangeRole role) {
+    Queue<TidemarkException> failures = new ConcurrentLinkedQueue<>();
+    visitGroups(
+        groups ->
+            ConcurrentCalls.runAll(
+                groups,
+                groups.size(),
+                group -> {
+                  try {
+                    mergeRole(group, role);
+                  } catch (TidemarkException e) {
+                    failures.add(e);
+                  }
+                }));
+    if (!failures.isEmpty()) {
+      throw failures.remove();
+    }
+  }
+
   List<RoleProgress> broadcastStep(RoleStep step) {
-    Set<GroupId> reachedGroups = new HashSet<>();
     List<RoleProgress> results = new ArrayList<>();
+    visitGroups(groups -> results.addAll(runGroupSteps(Maps.toMap(groups, _ -> step))));
+    return results;
+  }
+
+  /** Runs one step without ranges in each group, and returns the results in any order. */
+  List<RoleProgress> runGroupSteps(Map<GroupId, RoleStep> steps) {
+    return ConcurrentCalls.mapAll(
+        steps.entrySet(),
+        CONCURRENT_CALLS,
+        entry -> tryRunStep(entry.getKey(), entry.getValue().toBuilder()).orElseThrow());
+  }
+
+  /** Passes each group to {@code visitor} once, also one that is created meanwhile. */
+  private void visitGroups(Consumer<List<GroupId>> visitor) {
+    Set<GroupId> reachedGroups = new HashSet<>();
     while (true) {
       List<GroupId> groups =
           listGroups().stream().filter(group -> !reachedGroups.contains(group)).toList();
       if (groups.isEmpty()) {
-        return results;
+        return;
       }
-      results.addAll(
-          ConcurrentCalls.mapAll(
-              groups,
-              CONCURRENT_CALLS,
-              group -> tryRunStep(group, step.toBuilder()).orElseThrow()));
+      visitor.accept(groups);
       reachedGroups.addAll(groups);
     }
   }

@@ -28,6 +28,7 @@ import io.tidemark.engine.region.RangeRoles;
 import io.tidemark.engine.region.RegionTable;
 import io.tidemark.engine.region.RestoreFences;
 import io.tidemark.engine.transaction.LockTable;
+import io.tidemark.engine.watermark.LineageTracker;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -50,6 +51,7 @@ public final class StandbyWriter {
   private final OutgoingMoves moves;
   private final Changelog changelog;
   private final SplitKeyFinder splitKeyFinder;
+  private final LineageTracker lineage;
 
   public StandbyWriter(
       GroupTimestamps timestamps,
@@ -59,7 +61,8 @@ public final class StandbyWriter {
       LockTable locks,
       OutgoingMoves moves,
       Changelog changelog,
-      SplitKeyFinder splitKeyFinder) {
+      SplitKeyFinder splitKeyFinder,
+      LineageTracker lineage) {
     this.timestamps = timestamps;
     this.regions = regions;
     this.fences = fences;
@@ -69,6 +72,7 @@ public final class StandbyWriter {
     this.moves = moves;
     this.changelog = changelog;
     this.splitKeyFinder = splitKeyFinder;
+    this.lineage = lineage;
   }
 
   public RoleProgress runStep(RoleStep step) {
@@ -85,11 +89,13 @@ public final class StandbyWriter {
       case ERASE -> eraseRanges(role, ranges);
       case INSPECT -> inspectRanges(ranges, progress);
       case INSPECT_HISTORY -> inspectHistory(ranges, step.getInspectHistory(), progress);
+      case INSPECT_ENTRY -> progress.setHasEntry(lineage.containsEntry(step.getInspectEntry()));
       case UNDO -> undoKeys(role, ranges, step.getUndo());
       case FINISH_REWIND -> finishRewind(role, ranges);
       case ACTION_NOT_SET -> {
         if (!step.hasRole()) {
           progress.setStandbySettings(roles.getStandbyRole().getSettings());
+          progress.addAllOpenFences(roles.listOpenFences());
         }
       }
     }

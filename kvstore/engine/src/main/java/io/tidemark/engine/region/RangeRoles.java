@@ -84,6 +84,9 @@ public final class RangeRoles {
         long gcTs = Longs.max(current.getGcTs(), update.getGcTs(), update.getSeedTs());
         fences.raiseMinReadTs(ranges, gcTs);
         fences.getRollbacks().raiseMinStartTs(ranges, update.getEndTs());
+      } else if (update.getPhase() == Phase.STOPPED) {
+        // An earlier snapshot has seen the rows that the stop has erased.
+        fences.raiseMinReadTs(KeyRanges.fromMessages(update.getRangesList()), update.getEndTs());
       }
       if (update.getIsRewind()
           && current.getPhase() == Phase.ABSENT
@@ -196,6 +199,25 @@ public final class RangeRoles {
       }
     }
     return gcTs;
+  }
+
+  /** Returns the fences that are neither final nor removed. */
+  public List<RangeRole> listOpenFences() {
+    return activeRolesById.values().stream()
+        .map(ActiveRole::role)
+        .filter(role -> role.getPhase() == Phase.FENCED)
+        .toList();
+  }
+
+  /** Returns the earliest time whose history a fence keeps, or {@code Long.MAX_VALUE}. */
+  public long getFenceHistoryTs() {
+    long historyTs = Long.MAX_VALUE;
+    for (ActiveRole active : activeRolesById.values()) {
+      if (!active.isStandby()) {
+        historyTs = Math.min(historyTs, active.role().getGcTs());
+      }
+    }
+    return historyTs;
   }
 
   /** Returns the time from which the roles keep the history of each of their ranges. Immutable. */

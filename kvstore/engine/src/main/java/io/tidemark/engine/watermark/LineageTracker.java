@@ -50,8 +50,12 @@ public final class LineageTracker {
     return rejoinTs;
   }
 
-  /** Records an entry, before its commands are applied. */
-  public void recordEntry(long index, long epochId, ProtocolVersion version) {
+  /**
+   * Records an entry, before its commands are applied.
+   *
+   * @param heldTs no epoch expires that ended at or after this time
+   */
+  public void recordEntry(long index, long epochId, ProtocolVersion version, long heldTs) {
     // An epoch includes the entries of Raft's own before it, which can have replaced lost ones.
     long firstIndex = epochs.isEmpty() ? index : appliedIndex + 1;
     appliedIndex = index;
@@ -64,7 +68,12 @@ public final class LineageTracker {
     }
     long retentionTs = timestamps.getRetentionTs();
     long expiryTs = version.isAtLeast(ProtocolVersion.V4) ? getExpiryTs(retentionTs) : retentionTs;
-    epochs.subList(0, countExpiredEpochs(expiryTs)).clear();
+    epochs.subList(0, countExpiredEpochs(Math.min(expiryTs, heldTs))).clear();
+  }
+
+  /** See {@link Lineage#containsEntry}. */
+  public boolean containsEntry(LogPosition position) {
+    return getLineage().containsEntry(position.getIndex(), position.getEpochId());
   }
 
   /** Returns the first entry of the epochs that {@code retentionTs} would keep. */

@@ -67,6 +67,12 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
   private boolean isDetaching;
 
   @Option(
+      names = "--lost-storage",
+      description =
+          "With --detach: state that a backup that cannot be read is lost, and replace the promotion in progress.")
+  private boolean isStorageLost;
+
+  @Option(
       names = "--to",
       paramLabel = "TS",
       converter = TimestampConverter.class,
@@ -85,7 +91,8 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
 
   @Option(
       names = "--abort",
-      description = "Make the source of a planned switchover writable again, unless that is final.")
+      description =
+          "Make the source of a planned switchover writable again, unless that is final. If the standby is lost, pass the source's file as --cluster.")
   private boolean isAborting;
 
   @Option(
@@ -112,6 +119,9 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
     if (replacedSuccessor != null && (isDetaching || isAborting)) {
       throw createUsageError("--replace-successor excludes --detach and --abort");
     }
+    if (isStorageLost && !isDetaching) {
+      throw createUsageError("--lost-storage needs --detach");
+    }
     if (requestedTs != null && requestedTs == 0) {
       throw createUsageError("--to must be a time of the backup");
     }
@@ -124,7 +134,7 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
       printResult(
           new AbortResult(isAborted ? 1 : 0),
           isAborted
-              ? "Aborted the switchover. The source is writable, and the standby follows it."
+              ? "Aborted the switchover. The source is writable."
               : "There is no promotion to abort.");
       return;
     }
@@ -136,6 +146,7 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
                 lostClusterId,
                 requireNonNullElse(requestedTs, 0L),
                 replacedSuccessor,
+                isStorageLost,
                 timeout),
             !isConfirmed,
             new CoordinatorCalls(),
