@@ -118,6 +118,7 @@ the placeholder looks like an empty collection that has left the routing table. 
 
 **Three options failed a restore on every attempt.** A capped collection can exceed its cap, which only an insert enforces, so the target evicted documents. An index with `prepareUnique` that supports the shard key
 rejected the duplicates that it had kept in the source. And `collMod` cannot add a TTL to an index of a time series. Every option that deletes or rejects documents is now set after the comparison, and that index is built then.
+`shardCollection` also adds the index of a hashed shard key that the source had dropped. The server refused `skipHashedShardKeyIndexCreation`, which is behind a feature flag in 8.3.7, so that remains a known issue.
 
 **A resumed restore lost options and views** if the operator had dropped the partial database: the inserts created the collections implicitly, and the comparison covers only documents.
 Creating them again would repeat `moveRange` on chunks that the balancer may have changed, and would not write the skipped rows. So a restore refuses to resume if a name is missing.

@@ -62,6 +62,8 @@ class MongoRestoreIT {
       fillDatabase(router, "scanned");
       backup.startBackup(source.getRouterUrl()).checkSuccess();
       fillDatabase(router, "logged");
+      runJson(router, "admin", "{shardCollection: 'hashed.unindexed', key: {key: 'hashed'}}");
+      runJson(router, "hashed", "{dropIndexes: 'unindexed', index: 'key_hashed'}");
       getCollection(router, "large.blobs")
           .insertMany(
               IntStream.range(0, 60)
@@ -275,6 +277,22 @@ class MongoRestoreIT {
         .contains("logged.users has no shard key");
     assertThat(Bank.readSnapshot(client, "logged.users", Bank.readClusterTime(client)))
         .isEqualTo(expectedDocuments.get("logged.users"));
+  }
+
+  /** An expected failure: the source has only the index {@code _id_}. */
+  @Test
+  void knownIssueRecreatesTheDroppedIndexOfAHashedShardKey() {
+    MongoClient router = target.getRouter();
+    try {
+      runRestore(target.getRouterUrl(), "--to=%s --namespace=hashed.*".formatted(clusterTime))
+          .checkSuccess();
+
+      assertThat(getCollection(router, "hashed.unindexed").listIndexes())
+          .extracting(index -> index.getString("name"))
+          .containsExactlyInAnyOrder("_id_", "key_hashed");
+    } finally {
+      router.getDatabase("hashed").drop();
+    }
   }
 
   @Test
