@@ -147,6 +147,7 @@ The other entries follow by topic.
 - [A lost node costs a restore only its own share](lost-restore-worker.md)
 - [Ingestible images of a snapshot: measured, not built](restore-images.md)
 - [Keeping a read of the latest time quick](recent-logs.md)
+- [Export, changes and copy without redundant work](bulk-reads.md)
 - [The Object Lock pass at full size](object-lock-pass.md)
 
 ## Incidents and other stores

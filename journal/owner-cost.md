@@ -26,6 +26,17 @@ The second change alone took 3.0 cores, 5.3 MB/s and 544 MB at 3,000 nodes. Its 
 the AWS SDK needs over 1 ms for each check of an object, 100 times a second. gRPC's event loops take 15%, and the compiler 6%. Encoding the checkpoint is 2%, and 4% at 3,000 nodes,
 so its format stays. A signed request without the SDK would save the most. It was not built, because it would be a second path for endpoints, credentials and errors.
 
+### On an idle machine
+
+Commits 118d72a0 and cecfe714 alternated on an otherwise idle machine with 32 cores, with `bench advancer --duration 20s --seed 7`. Every checkpoint was exact.
+
+| 300 nodes | Cores | Reports, MB/s | Rebuild, s | Last report to publish, median ms |
+|---|---|---|---|---|
+| 118d72a0 | 1.17, 1.03, 1.13 | 7.08 | 0.50, 0.56, 0.60 | 42, 30, 45 |
+| cecfe714 | 0.72, 0.67, 0.70 | 0.52 | 0.49, 0.48, 0.55 | 35, 30, 32 |
+
+The CPU time fell by 38%, which is less than the 54% on four shared cores, and **is 2.3 times the target**. These runs were not profiled, and 3,000 nodes were not repeated.
+
 ## The collapse of a new owner
 
 In the run that lost a zone, the new owner took 6.8 s to publish, its status timed out, and it replaced connections to nodes in all zones. The benchmark showed the same at 3,000 nodes

@@ -24,6 +24,17 @@ and `--add-prefix`. Both must stage the same writes, because a resumed rollback 
 
 My first version retried the wait under the fence with the rest of the staging. A stalled backup would then have kept the ranges read-only for five timeouts instead of one.
 
+## Measured
+
+`tests/system/measure-bulk-paths` rolls back one changed key in 3.34 GB on three nodes. Release 0.6.0 and commit d9e3a4d8 alternated on an otherwise idle machine with 32 cores. Every run deleted that key and put none.
+
+| | Read-only, s | Whole command, s |
+|---|---|---|
+| 0.6.0 | 52.4, 47.4, 53.9 | 64.6, 53.5, 60.8 |
+| d9e3a4d8 | 1.63, 1.61, 1.60 | 9.1, 7.6, 9.6 |
+
+The goal of 2 s is met. The range took no other writes, and a large difference was not measured again.
+
 ## The plan
 
 `rollback --plan` scans the store, because its `expect` values should be the newest. It writes one transaction for each key. Larger ones would let one payment veto the
