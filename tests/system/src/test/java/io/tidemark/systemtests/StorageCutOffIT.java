@@ -14,9 +14,12 @@ import io.tidemark.testkit.storage.StorageRule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -26,8 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** An owner that cannot write its checkpoint resigns, but only if a standby can write it. */
 class StorageCutOffIT {
@@ -95,26 +96,52 @@ class StorageCutOffIT {
   }
 
   /** Without a hedge, the request would be repeated after its timeout of 5 s or more. */
-  @ParameterizedTest
-  @CsvSource({"PUT, checkpoint.json", "GET, .segment"})
-  void hedgesOneHungRequest(String method, String nameSuffix) throws InterruptedException {
+  @Test
+  void hedgesHungCheckpointWrite() throws InterruptedException {
+    assertHedgesRequest(
+        request -> request.isPut() && request.getObjectName().endsWith("checkpoint.json"),
+        _ -> true);
+  }
+
+  /**
+   * Holds the first copy of a check. A second copy is not repeated when the first has been
+   * answered, and neither is a footer read of a new owner's log scan, for which no publish waits.
+   */
+  @Test
+  void hedgesHungObjectCheck() throws InterruptedException {
+    Set<String> checkedObjects = ConcurrentHashMap.newKeySet();
+    assertHedgesRequest(
+        request ->
+            request.getObjectName().endsWith(".segment")
+                && "bytes=0-0".equals(request.headers().getFirst("Range")),
+        request -> checkedObjects.add(request.getObjectName()));
+  }
+
+  private void assertHedgesRequest(
+      Predicate<StorageRequest> filter, Predicate<StorageRequest> isEligible)
+      throws InterruptedException {
+    var isArmed = new AtomicBoolean();
     var release = new CountDownLatch(1);
     var repeated = new CountDownLatch(1);
     var held = new AtomicReference<StorageRequest>();
     injectFault(
         request -> {
-          if (!isFromOwner(request)
-              || !request.method().equals(method)
-              || !request.getObjectName().endsWith(nameSuffix)) {
+          if (!isFromOwner(request) || !filter.test(request)) {
             return false;
           }
-          StorageRequest first = held.compareAndExchange(null, request);
+          if (isEligible.test(request) && isArmed.get() && held.compareAndSet(null, request)) {
+            return true;
+          }
+          StorageRequest first = held.get();
           if (first != null && first.uri().equals(request.uri())) {
             repeated.countDown();
           }
-          return first == null;
+          return false;
         },
         new StorageFault.Hold(release));
+    // Lets the requests end whose first copy preceded the rule.
+    fixture.waitForAdvance(layout);
+    isArmed.set(true);
     waitUntil("a held request", () -> held.get() != null);
 
     assertThat(repeated.await(4, TimeUnit.SECONDS)).isTrue();
