@@ -53,7 +53,9 @@ public final class ObjectStores {
     Location location = StorageBackends.resolveUrl(url);
     return location
         .backend()
-        .openLocks(location.url(), new StorageOptions(null, profileName.orElse(null), false));
+        .openLocks(
+            location.url(),
+            location.applyProfile(new StorageOptions(null, profileName.orElse(null), false)));
   }
 
   /** Initializes the libraries of every back end. */
@@ -75,9 +77,9 @@ public final class ObjectStores {
     if (asOf.matches()) {
       Location location = StorageBackends.resolveUrl(asOf.group("url"));
       Instant time = Instant.ofEpochMilli(Long.parseLong(asOf.group("millis")));
-      return location.backend().openStoreAsOf(location.url(), time, options);
+      return location.backend().openStoreAsOf(location.url(), time, location.applyProfile(options));
     }
     Location location = StorageBackends.resolveUrl(url);
-    return location.backend().openStore(location.url(), options);
+    return location.backend().openStore(location.url(), location.applyProfile(options));
   }
 }

@@ -7,7 +7,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param s3Settings if not null, replaces the process's standard AWS configuration
  * @param profileName if not null, the profile that has the endpoint, region and credentials
+ * @param inheritsEndpoint whether a profile without an endpoint has the standard configuration's
  * @param requiresDurableReads whether reads of a checkpoint may return only durable versions
  */
 public record StorageOptions(
-    @Nullable S3Settings s3Settings, @Nullable String profileName, boolean requiresDurableReads) {}
+    @Nullable S3Settings s3Settings,
+    @Nullable String profileName,
+    boolean inheritsEndpoint,
+    boolean requiresDurableReads) {
+  StorageOptions(
+      @Nullable S3Settings s3Settings, @Nullable String profileName, boolean requiresDurableReads) {
+    this(s3Settings, profileName, /* inheritsEndpoint= */ true, requiresDurableReads);
+  }
+}

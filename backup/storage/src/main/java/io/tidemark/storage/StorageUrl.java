@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** The location of backups: {@code s3://BUCKET/PREFIX} or {@code file:///DIRECTORY}. */
+/**
+ * The location of backups, such as {@code s3://BUCKET/PREFIX} or {@code file:///DIRECTORY}. The
+ * query {@code ?profile=NAME} is no part of it, because two profiles can lead to one bucket.
+ */
 public sealed interface StorageUrl {
   /** A location in a bucket. {@code prefix} is empty or ends with {@code /}. */
   record Bucket(String scheme, String bucket, String prefix) implements StorageUrl {
@@ -43,7 +46,7 @@ public sealed interface StorageUrl {
   static void checkNewUrl(String url) {
     var _ = parse(url);
     CharMatcher invisible = CharMatcher.whitespace().or(CharMatcher.javaIsoControl());
-    if (Splitter.on('/')
+    if (Splitter.on(CharMatcher.anyOf("/?"))
         .splitToStream(url)
         .anyMatch(part -> !invisible.trimFrom(part).equals(part))) {
       throw new InvalidInputException(

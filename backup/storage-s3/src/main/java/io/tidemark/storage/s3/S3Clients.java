@@ -9,6 +9,7 @@ import io.tidemark.storage.StorageOptions;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -66,14 +67,14 @@ public final class S3Clients {
     String profileName = options.profileName();
     return profileName == null
         ? createClient(options.s3Settings())
-        : createProfileClient(profileName);
+        : createProfileClient(profileName, options.inheritsEndpoint());
   }
 
   /**
    * Returns a client for the AWS profile {@code name}. Its credentials, region and endpoint replace
    * those of the environment, which the SDK would prefer.
    */
-  private static S3Client createProfileClient(String name) {
+  private static S3Client createProfileClient(String name, boolean inheritsEndpoint) {
     Profile profile =
         ProfileFile.defaultProfileFile()
             .profile(name)
@@ -81,13 +82,39 @@ public final class S3Clients {
                 () -> new InvalidInputException("AWS profile '%s' does not exist".formatted(name)));
     S3ClientBuilder builder =
         createBuilder(profile.properties())
-            .credentialsProvider(ProfileCredentialsProvider.create(name));
+            .credentialsProvider(
+                ProfileCredentialsProvider.builder()
+                    .profileName(name)
+                    .profileFile(createProfileSupplier())
+                    .build());
     profile.property(ProfileProperty.REGION).map(Region::of).ifPresent(builder::region);
-    profile
-        .property(ProfileProperty.ENDPOINT_URL)
-        .map(URI::create)
-        .ifPresent(builder::endpointOverride);
+    Optional<String> endpoint = profile.property(ProfileProperty.ENDPOINT_URL);
+    if (endpoint.isPresent()) {
+      builder.endpointOverride(parseEndpoint(name, endpoint.get()));
+    } else if (!inheritsEndpoint) {
+      if (profile.property("services").isPresent()) {
+        throw new InvalidInputException(
+            "AWS profile '%s' has a services section, which is not read; set endpoint_url in the profile itself"
+                .formatted(name));
+      }
+      builder.endpointProvider(createAmazonEndpointProvider());
+    }
     return buildClient(builder);
+  }
+
+  private static URI parseEndpoint(String profileName, String endpoint) {
+    if (!endpoint.matches("https?://[\\w.:/\\[\\]-]+")) {
+      throw new InvalidInputException(
+          "endpoint_url of AWS profile '%s' must be https://HOST[:PORT] or http://HOST[:PORT]"
+              .formatted(profileName));
+    }
+    return URI.create(endpoint);
+  }
+
+  /** The SDK's own reloading ignores a replacement with an older modification time. */
+  private static Supplier<ProfileFile> createProfileSupplier() {
+    return Suppliers.memoizeWithExpiration(
+        ProfileFile::defaultProfileFile, PROFILE_RELOAD_INTERVAL);
   }
 
   static S3ClientBuilder createBuilder(S3Settings settings) {
@@ -108,9 +135,6 @@ public final class S3Clients {
   }
 
   private static S3ClientBuilder createBuilder(Map<String, String> profileProperties) {
-    // The SDK's own reloading ignores a replacement with an older modification time.
-    Supplier<ProfileFile> profiles =
-        Suppliers.memoizeWithExpiration(ProfileFile::defaultProfileFile, PROFILE_RELOAD_INTERVAL);
     return S3Client.builder()
         .httpClientBuilder(new HttpClientBuilder())
         // A hidden retry would report a write that landed as rejected.
@@ -119,7 +143,7 @@ public final class S3Clients {
                 override
                     .retryStrategy(AwsRetryStrategy.doNotRetry())
                     .addExecutionInterceptor(new RequestHeaders(profileProperties))
-                    .defaultProfileFileSupplier(profiles))
+                    .defaultProfileFileSupplier(createProfileSupplier()))
         // A disaster recovery reads a bucket in another region than its own.
         .crossRegionAccessEnabled(true)
         // Readers verify the checksums of the stored formats. Uploads carry CRC-32, or else
@@ -136,6 +160,12 @@ public final class S3Clients {
       throw new StorageAccessException(
           "the AWS configuration is incomplete; check AWS_REGION: " + e.getMessage(), e);
     }
+  }
+
+  /** Ignores a custom endpoint that the SDK has found in the environment. */
+  static S3EndpointProvider createAmazonEndpointProvider() {
+    S3EndpointProvider standard = S3EndpointProvider.defaultProvider();
+    return parameters -> standard.resolveEndpoint(parameters.toBuilder().endpoint(null).build());
   }
 
   /** Uses path-style access for a custom endpoint, wherever the SDK found that endpoint. */

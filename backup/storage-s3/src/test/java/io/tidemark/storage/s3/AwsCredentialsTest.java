@@ -40,7 +40,7 @@ class AwsCredentialsTest {
     private UploaderProgram() {}
 
     public static void main(String[] arguments) {
-      try (ObjectStore store = ObjectStores.open("s3://backups")) {
+      try (ObjectStore store = ObjectStores.open(arguments[0])) {
         while (IO.readln() != null) {
           IO.println(store.createObject("a", new byte[1]).getClass().getSimpleName());
         }
@@ -149,6 +149,32 @@ class AwsCredentialsTest {
             });
   }
 
+  @Test
+  void profileInTheUrlReplacesTheEnvironmentAndIsReloaded() throws IOException {
+    Files.writeString(
+        directory.resolve("config"),
+        "[profile eu]\nregion = eu-west-1\nendpoint_url = " + server.getEndpoint());
+    String profile = "[eu]\naws_secret_access_key = secret\naws_access_key_id = ";
+    Files.writeString(directory.resolve("credentials"), profile + "OLD");
+    try (var otherServer = new MockS3Server()) {
+      startUploader(
+          "s3://backups?profile=eu",
+          Map.of(
+              "AWS_ENDPOINT_URL", otherServer.getEndpoint().toString(),
+              "AWS_ACCESS_KEY_ID", "ENVIRONMENT",
+              "AWS_SECRET_ACCESS_KEY", "secret"));
+      assertThat(uploadObject()).isEqualTo("Accepted");
+      assertThat(getLastAuthorization()).contains("Credential=OLD/", "/eu-west-1/");
+      assertThat(otherServer.getRequests()).isEmpty();
+    }
+
+    Path replacement = Files.writeString(directory.resolve("replacement"), profile + "NEW");
+    Files.move(replacement, directory.resolve("credentials"), StandardCopyOption.ATOMIC_MOVE);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> uploadObject().equals("Accepted") && getLastAuthorization().contains("=NEW/"));
+  }
+
   private void writeCredentials() throws IOException {
     Files.writeString(
         directory.resolve("credentials"),
@@ -156,6 +182,10 @@ class AwsCredentialsTest {
   }
 
   private void startUploader(Map<String, String> variables) throws IOException {
+    startUploader("s3://backups", variables);
+  }
+
+  private void startUploader(String url, Map<String, String> variables) throws IOException {
     var command =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -163,7 +193,8 @@ class AwsCredentialsTest {
             "-Djdk.net.hosts.file=" + Files.createFile(directory.resolve("hosts")),
             "-Duser.home=" + directory,
             "--class-path=" + System.getProperty("java.class.path"),
-            UploaderProgram.class.getName());
+            UploaderProgram.class.getName(),
+            url);
     Map<String, String> environment = command.environment();
     environment.clear();
     environment.put("AWS_ENDPOINT_URL", server.getEndpoint().toString());
