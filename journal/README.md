@@ -73,6 +73,7 @@ The other entries follow by topic.
 - [One command as root, or a noexec temporary directory, made a backup unreadable](bug-root-and-noexec.md)
 - [A source version that was too low with several partitions](bug-source-version-of-partitions.md)
 - [A lookup that changed its map](bug-concurrent-offset-lookup.md)
+- [A snapshot read two histories across a rewind](bug-snapshot-across-rewind.md)
 
 ## Testing
 

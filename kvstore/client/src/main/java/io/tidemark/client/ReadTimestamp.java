@@ -13,11 +13,14 @@ import java.util.function.LongFunction;
 final class ReadTimestamp {
   private final ClientContext context;
   private final long initialTs;
+  private final long openTs;
   private final boolean isExplicit;
   private volatile long timestamp;
   private volatile boolean isFixed;
 
-  ReadTimestamp(ClientContext context, long timestamp, boolean isExplicit) {
+  /** {@code openTs} has just been issued. It is {@code timestamp}, unless that is explicit. */
+  ReadTimestamp(ClientContext context, long timestamp, long openTs, boolean isExplicit) {
+    this.openTs = openTs;
     this.context = context;
     this.initialTs = timestamp;
     this.timestamp = timestamp;
@@ -37,6 +40,15 @@ final class ReadTimestamp {
   /** Returns whether {@code readTs} stands for the current state, which a standby does not have. */
   boolean isCurrent(long readTs) {
     return !isExplicit && readTs == initialTs;
+  }
+
+  /** Returns the {@code open_ts} of a request, which is 0 if {@code readTs} implies it. */
+  long getOpenTs(long readTs) {
+    return readTs == openTs ? 0 : openTs;
+  }
+
+  ScanRequest.Builder describeScan(ScanRequest.Builder request, long readTs) {
+    return request.setIsCurrent(isCurrent(readTs)).setOpenTs(getOpenTs(readTs));
   }
 
   <T> T runRead(LongFunction<T> read) {

@@ -32,7 +32,7 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
   private int responseBytes = MIN_RESPONSE_BYTES;
   private Key firstUnreadKey = Key.MINIMUM;
 
-  ScanIterator(ClientContext context, KeyRanges ranges, long readTs, boolean isCurrent) {
+  ScanIterator(ClientContext context, KeyRanges ranges, long readTs, ReadTimestamp timestamp) {
     maxRoundDuration = context.config().attemptTimeout().dividedBy(2);
     reader =
         new RangeReader(
@@ -41,7 +41,7 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
             readTs,
             request ->
                 KvOperation.newBuilder()
-                    .setScan(request.setMaxBytes(responseBytes).setIsCurrent(isCurrent)));
+                    .setScan(timestamp.describeScan(request, readTs).setMaxBytes(responseBytes)));
   }
 
   @Override

@@ -42,7 +42,10 @@ public final class Snapshot {
 
   /** Creates a snapshot of the current state, for which {@code currentTs} has just been issued. */
   Snapshot(ClientContext context, long currentTs, AttemptPriority priority) {
-    this(context, new ReadTimestamp(context, currentTs, /* isExplicit= */ false), priority);
+    this(
+        context,
+        new ReadTimestamp(context, currentTs, currentTs, /* isExplicit= */ false),
+        priority);
   }
 
   Snapshot(ClientContext context, ReadTimestamp timestamp, AttemptPriority priority) {
@@ -104,7 +107,7 @@ public final class Snapshot {
   }
 
   private Iterator<KeyValue> startScan(KeyRanges ranges, long readTs) {
-    var iterator = new ScanIterator(context, ranges, readTs, timestamp.isCurrent(readTs));
+    var iterator = new ScanIterator(context, ranges, readTs, timestamp);
     var _ = iterator.hasNext();
     return iterator;
   }
@@ -118,7 +121,7 @@ public final class Snapshot {
                     context,
                     ranges,
                     readTs,
-                    request -> buildChecksum(request.setIsCurrent(timestamp.isCurrent(readTs))))));
+                    request -> buildChecksum(timestamp.describeScan(request, readTs)))));
   }
 
   /**
@@ -132,7 +135,11 @@ public final class Snapshot {
                 context,
                 ranges,
                 getTimestamp(),
-                request -> buildChecksum(request.setLocksOnly(true))));
+                request ->
+                    buildChecksum(
+                        request
+                            .setLocksOnly(true)
+                            .setOpenTs(timestamp.getOpenTs(getTimestamp())))));
   }
 
   private static StateChecksum sumChecksums(RangeReader reader) {
@@ -152,7 +159,8 @@ public final class Snapshot {
             GetRequest.newBuilder()
                 .setKey(key.toByteString())
                 .setReadTs(readTs)
-                .setIsCurrent(timestamp.isCurrent(readTs)));
+                .setIsCurrent(timestamp.isCurrent(readTs))
+                .setOpenTs(timestamp.getOpenTs(readTs)));
   }
 
   private static KvOperation.Builder buildChecksum(ScanRequest.Builder request) {

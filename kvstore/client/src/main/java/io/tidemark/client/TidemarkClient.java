@@ -175,7 +175,7 @@ public final class TidemarkClient implements AutoCloseable {
     }
     return new Snapshot(
         context,
-        new ReadTimestamp(context, timestamp, /* isExplicit= */ true),
+        new ReadTimestamp(context, timestamp, currentTs, /* isExplicit= */ true),
         AttemptPriority.NONE);
   }
 

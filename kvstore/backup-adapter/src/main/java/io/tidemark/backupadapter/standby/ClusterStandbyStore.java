@@ -69,8 +69,11 @@ public final class ClusterStandbyStore implements StandbyStore {
 
   @Override
   public void beginStandby(Standby standby, byte[] settings) {
-    caller.broadcastRole(
-        createRole(standby, Phase.STANDBY).setSettings(ByteString.copyFrom(settings)).build());
+    RangeRole.Builder role =
+        createRole(standby, Phase.STANDBY).setSettings(ByteString.copyFrom(settings));
+    caller.broadcastRole(role.build());
+    // No snapshot that is opened from now on can read the earlier history.
+    caller.broadcastRole(role.setBeginTs(fetchTimestamp()).build());
   }
 
   @Override

@@ -71,6 +71,7 @@ public final class VersionReader {
     if (request.getIsCurrent()) {
       access.checkCurrent(key, readTs);
     }
+    access.checkSameHistory(key, Math.max(readTs, request.getOpenTs()));
     access.checkReadable(key, readTs);
     access.checkRollbacksApplied(key, readTs);
     List<LockInfo> blockingLocks = new ArrayList<>();
@@ -143,6 +144,7 @@ public final class VersionReader {
     if (request.getIsCurrent()) {
       scan.ranges().forEach(range -> access.checkCurrent(range, readTs));
     }
+    access.checkSameHistory(scan.ranges(), Math.max(readTs, request.getOpenTs()));
     scan.ranges().forEach(range -> access.checkReadable(range, readTs));
     scan.ranges().forEach(range -> access.checkRollbacksApplied(range, readTs));
     List<LockInfo> blockingLocks = locks.listBlockingLocks(scan.ranges(), readTs);

@@ -66,6 +66,19 @@ public final class AccessChecker {
     }
   }
 
+  /** Checks that {@code key} has the history that it had when a snapshot was opened. */
+  public void checkSameHistory(Key key, long openTs) {
+    if (fences.getRoles().hasStandbyAfter(openTs)) {
+      fences.getRoles().checkSameHistory(KeyRange.ofKey(key), openTs);
+    }
+  }
+
+  public void checkSameHistory(Iterable<KeyRange> ranges, long openTs) {
+    if (fences.getRoles().hasStandbyAfter(openTs)) {
+      ranges.forEach(range -> fences.getRoles().checkSameHistory(range, openTs));
+    }
+  }
+
   public void checkReadable(KeyRange range, long timestamp) {
     KeyRanges standbyRanges = fences.getRoles().getStandbyRanges();
     standbyRanges.clip(range).forEach(part -> fences.getRoles().checkStandbyRead(part, timestamp));

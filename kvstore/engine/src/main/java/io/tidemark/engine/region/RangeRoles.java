@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The ranges that are a standby or a fenced source, and the time up to which each range of the
@@ -47,6 +48,9 @@ public final class RangeRoles {
 
   /** An entry for a range that the group does not hold is obsolete. An install replaces it. */
   private final RangeMap<Key, Long> writtenTimestamps = TreeRangeMap.create();
+
+  /** The greatest {@code begin_ts} of any role. */
+  private long maxBeginTs;
 
   RangeRoles(RestoreFences fences, RangeRoleState state) {
     this.fences = fences;
@@ -93,17 +97,22 @@ public final class RangeRoles {
           && (update.getPhase() == Phase.STANDBY || update.getPhase() == Phase.STOPPING)) {
         endFences(KeyRanges.fromMessages(update.getRangesList()));
       }
-      putRole(update);
+      putRole(update.toBuilder().setBeginTs(selectBeginTs(current, update)).build());
       if (findStandby().isEmpty()) {
         writtenTimestamps.clear();
       }
     } else if (current.getPhase() == Phase.STANDBY && update.getPhase() == Phase.STANDBY) {
       putRole(
           current.toBuilder()
+              .setBeginTs(selectBeginTs(current, update))
               .setAppliedTs(Math.max(current.getAppliedTs(), update.getAppliedTs()))
               .setGcTs(Math.max(current.getGcTs(), update.getGcTs()))
               .build());
     }
+  }
+
+  private static long selectBeginTs(RangeRole current, RangeRole update) {
+    return current.getBeginTs() != 0 ? current.getBeginTs() : update.getBeginTs();
   }
 
   private void endFences(KeyRanges rewoundRanges) {
@@ -128,6 +137,7 @@ public final class RangeRoles {
   }
 
   private void putRole(RangeRole role) {
+    maxBeginTs = Math.max(maxBeginTs, role.getBeginTs());
     if (Set.of(Phase.STOPPED, Phase.PROMOTED, Phase.UNFENCED, Phase.REWOUND)
         .contains(role.getPhase())) {
       activeRolesById.remove(role.getId());
@@ -164,6 +174,29 @@ public final class RangeRoles {
                     ? "is in a standby, which is read-only until 'tidemark standby promote'"
                     : "is read-only: " + active.role().getReason())
         .findFirst();
+  }
+
+  /** Returns whether a standby of any range has begun after {@code timestamp}. */
+  boolean hasStandbyAfter(long timestamp) {
+    return timestamp < maxBeginTs;
+  }
+
+  /**
+   * A standby gives its ranges the history of another cluster, so a timestamp that a snapshot has
+   * read before can name a different state.
+   */
+  void checkSameHistory(KeyRange range, long openTs) {
+    if (Stream.concat(
+            activeRolesById.values().stream().map(ActiveRole::role),
+            endedRolesById.values().stream())
+        .filter(role -> openTs < role.getBeginTs())
+        .anyMatch(role -> KeyRanges.fromMessages(role.getRangesList()).overlaps(range))) {
+      throw new OperationFailedException(
+          KvError.Code.TIMESTAMP_TOO_OLD,
+          range.startKey(),
+          "has become a standby's since the snapshot was opened at %s; open a new one"
+              .formatted(Timestamps.format(openTs)));
+    }
   }
 
   /** Checks a read of {@code range}, which is within the standby's ranges. */
