@@ -11,6 +11,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.RegionSet;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
@@ -340,6 +341,47 @@ class BackupCommandsTest {
       assertThat(checksum.keyCount()).isGreaterThan(1001);
       assertThat(out.toString()).contains("Wrote 1,401 records", checksum.toString());
     }
+  }
+
+  @Test
+  void checksumsOfSplitRangesAddUpToTheWholeChecksum() {
+    generateBackup();
+    assertThat(runCommand("backup", "split", "--parts=2")).isZero();
+    List<String> ranges = takeOutput().lines().toList();
+    assertThat(ranges).hasSize(2);
+
+    StateChecksum sum = StateChecksum.EMPTY;
+    for (String range : ranges) {
+      StateChecksum checksum = verifyChecksum("--range=" + range);
+      assertThat(checksum.keyCount()).isGreaterThan(400);
+      sum = sum.plus(checksum);
+    }
+
+    assertThat(sum).isEqualTo(verifyChecksum("--encoding=hex"));
+    assertThat(runCommand("backup", "split", "--parts=1")).isEqualTo(ExitCode.USAGE_ERROR);
+    assertThat(runCommand("backup", "split", "--parts=2", "--prefix=absent"))
+        .isEqualTo(ExitCode.FAILURE);
+  }
+
+  private void generateBackup() {
+    assertThat(runGenerator("generate-snapshot", "--keys=1001", "--part=0")).isZero();
+    assertThat(runGenerator("generate-snapshot", "--keys=1001", "--part=1")).isZero();
+    assertThat(
+            runGenerator(
+                "generate-backup", "--nodes=2", "--regions=4", "--rate=400", "--duration=1s"))
+        .isZero();
+    var _ = takeOutput();
+  }
+
+  private StateChecksum verifyChecksum(String option) {
+    assertThat(runCommand("backup", "verify", "--json", option)).isZero();
+    return StateChecksum.parse(Json.MAPPER.readTree(takeOutput()).get("checksum").asString());
+  }
+
+  private String takeOutput() {
+    String text = out.toString();
+    out.getBuffer().setLength(0);
+    return text;
   }
 
   private int runGenerator(String... arguments) {

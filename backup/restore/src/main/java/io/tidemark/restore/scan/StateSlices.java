@@ -23,11 +23,24 @@ public final class StateSlices {
   public static List<KeyRanges> splitRanges(
       Backup backup, long timestamp, KeyRanges ranges, long logicalBytes) {
     backup.checkTimestamp(timestamp);
+    return estimateDistribution(backup, timestamp, ranges)
+        .splitRange(ranges.getSpan(), logicalBytes)
+        .stream()
+        .map(ranges::intersect)
+        .toList();
+  }
+
+  /**
+   * Returns how the snapshot and the compacted logs up to {@code timestamp} fill {@code ranges}.
+   */
+  public static KeyDistribution estimateDistribution(
+      Backup backup, long timestamp, KeyRanges ranges) {
     SnapshotEntry snapshot = backup.findSnapshot(timestamp);
     if (backup.isInherited(snapshot)) {
       // A child gets its own snapshot long before its log is comparable to a slice.
-      return splitRanges(
-          backup.openParent(), backup.getParentLink().restoredTs(), ranges, logicalBytes);
+      Backup parent = backup.openParent();
+      parent.checkTimestamp(backup.getParentLink().restoredTs());
+      return estimateDistribution(parent, backup.getParentLink().restoredTs(), ranges);
     }
     var logs =
         new CompactedLogScan(backup, new RecordFilter(ranges, snapshot.getSnapshotTs(), timestamp));
@@ -37,8 +50,15 @@ public final class StateSlices {
         .flatMap(StateSlices::sampleFile)
         .filter(sample -> ranges.contains(sample.key()))
         .forEach(samples::addSample);
-    return new KeyDistribution(samples.listSamples())
-        .splitRange(ranges.getSpan(), logicalBytes).stream().map(ranges::intersect).toList();
+    return new KeyDistribution(samples.listSamples());
+  }
+
+  /** Returns about the logical size of the compacted writes of a period in {@code ranges}. */
+  public static long estimateLogBytes(Backup backup, long afterTs, long untilTs, KeyRanges ranges) {
+    return new CompactedLogScan(backup, new RecordFilter(ranges, afterTs, untilTs))
+        .streamIntactFiles()
+        .mapToLong(file -> file.getRecords().getLogicalBytes())
+        .sum();
   }
 
   private static Stream<KeySample> sampleFile(FileReference file) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** How the bytes of a restore are spread over the key space, from the samples of all workers. */
 public final class KeyDistribution {
@@ -53,6 +54,29 @@ public final class KeyDistribution {
       slices.add(takePrefix(new KeyRange(startKey, range.endKey()), targetBytes));
     }
     return slices;
+  }
+
+  /**
+   * Partitions {@code range} into at most {@code partCount} ranges of about equal size, at sampled
+   * keys that {@code isUsableBound} accepts.
+   */
+  public List<KeyRange> splitEvenly(KeyRange range, int partCount, Predicate<Key> isUsableBound) {
+    double partBytes = (double) estimateBytes(range) / partCount;
+    List<KeyRange> parts = new ArrayList<>();
+    Key startKey = range.startKey();
+    long precedingBytes = 0;
+    for (Map.Entry<Key, Long> sample : getSamples(range).entrySet()) {
+      if (precedingBytes > 0
+          && parts.size() + 1 < partCount
+          && precedingBytes + sample.getValue() / 2.0 > (parts.size() + 1) * partBytes
+          && isUsableBound.test(sample.getKey())) {
+        parts.add(new KeyRange(startKey, sample.getKey()));
+        startKey = sample.getKey();
+      }
+      precedingBytes += sample.getValue();
+    }
+    parts.add(new KeyRange(startKey, range.endKey()));
+    return parts;
   }
 
   private SortedMap<Key, Long> getSamples(KeyRange range) {

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.archive.window.VerificationPosition;
 import io.tidemark.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.restore.scan.StateSlices;
 import io.tidemark.restore.sort.SortResources;
 import java.util.HashSet;
 import java.util.Set;
@@ -84,6 +86,28 @@ public final class BackupVerifier {
           StateChecksum checksum = pass.verifyWithChecksum();
           return new ChecksumResult(pass.getProgress(), checksum);
         });
+  }
+
+  /**
+   * Returns about the logical bytes that a verification of the request reads, from the manifests.
+   * It does not count the uncompacted log.
+   */
+  public long estimateLogicalBytes(Backup backup) {
+    KeyRanges ranges = backup.selectRanges(request.ranges());
+    long fromTs = request.fromTs().orElse(backup.getEarliestTs());
+    long toTs = request.toTs().orElse(backup.getCheckpointTs());
+    long snapshotBytes =
+        VerificationStep.planSteps(backup, fromTs, toTs, VerificationPosition.START).stream()
+            .filter(VerificationStep.Snapshot.class::isInstance)
+            .mapToLong(
+                step ->
+                    StateSlices.estimateDistribution(backup, step.afterTs(), ranges)
+                        .getTotalBytes())
+            .sum();
+    long logBytes =
+        StateSlices.estimateLogBytes(
+            backup, backup.findSnapshot(fromTs).getSnapshotTs(), toTs, ranges);
+    return (snapshotBytes + logBytes) / request.shard().count();
   }
 
   private <T> T runPasses(

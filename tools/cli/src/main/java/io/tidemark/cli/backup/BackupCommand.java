@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       BackupDescribeCommand.class,
       BackupAuditCommand.class,
       BackupVerifyCommand.class,
+      BackupSplitCommand.class,
       BackupCheckCommand.class,
       BackupChangesCommand.class,
       BackupCopyCommand.class,

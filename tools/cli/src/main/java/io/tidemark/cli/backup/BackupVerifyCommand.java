@@ -1,6 +1,8 @@
 package io.tidemark.cli.backup;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.window.VerificationPosition;
 import io.tidemark.catalog.Backup;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -175,6 +178,7 @@ final class BackupVerifyCommand extends BaseCommand {
 
     List<VerifiedPeriod> verified = new ArrayList<>();
     Optional<String> checksum = Optional.empty();
+    Consumer<VerificationProgress> estimator = createEstimator(periods, request, totals);
     for (int index = 0; index < periods.size(); index++) {
       HistoryPeriod period = periods.get(index);
       String incarnation = period.backup().layout().incarnation().value();
@@ -190,7 +194,7 @@ final class BackupVerifyCommand extends BaseCommand {
           new BackupVerifier(
               isLast ? bounded : bounded.withToTs(period.toTs()),
               temporaryDirectory.getResources());
-      Consumer<VerificationProgress> listener = createListener(file, verified);
+      Consumer<VerificationProgress> listener = createListener(file, verified).andThen(estimator);
       VerificationProgress result;
       if (isLast && needsChecksum()) {
         var checked = verifier.verifyWithChecksum(period.backup(), totals, listener);
@@ -212,6 +216,35 @@ final class BackupVerifyCommand extends BaseCommand {
       file.get().deleteFile();
     }
     return new VerifiedHistory(verified, totals, checksum);
+  }
+
+  /** Reports the share of the bytes that remained after {@code initialTotals}. */
+  private Consumer<VerificationProgress> createEstimator(
+      List<HistoryPeriod> periods, VerificationRequest request, ScanTotals initialTotals) {
+    if (isStructural) {
+      return _ -> {};
+    }
+    var estimate = new ProgressEstimate("Read", this::printProgress);
+    Supplier<Long> expectedBytes =
+        Suppliers.memoize(
+            () ->
+                periods.stream().mapToLong(period -> estimateLogicalBytes(period, request)).sum());
+    return progress ->
+        estimate.reportFraction(
+            () ->
+                (double) (progress.totals().logicalBytes() - initialTotals.logicalBytes())
+                    / (expectedBytes.get() - initialTotals.logicalBytes()));
+  }
+
+  private long estimateLogicalBytes(HistoryPeriod period, VerificationRequest request) {
+    try {
+      return new BackupVerifier(
+              request.withFromTs(period.fromTs()).withToTs(period.toTs()),
+              temporaryDirectory.getResources())
+          .estimateLogicalBytes(period.backup());
+    } catch (TidemarkException _) {
+      return 0; // The verification names damage, and follows a window that has changed.
+    }
   }
 
   /** Returns the index of the last period that starts by {@code timestamp}, or 0 if none does. */
@@ -242,11 +275,9 @@ final class BackupVerifyCommand extends BaseCommand {
   private static String describeProgress(VerificationProgress progress) {
     VerificationPosition position = progress.position();
     long verifiedTs = Math.clamp(position.verifiedTs(), progress.fromTs(), progress.toTs());
-    return "Verified %.1f%% of the period, %,d objects, %,d MB of records%s"
+    return "Verified up to %s: %,d objects, %,d MB of records%s"
         .formatted(
-            100.0
-                * (verifiedTs - progress.fromTs())
-                / Math.max(1, progress.toTs() - progress.fromTs()),
+            Timestamps.toInstant(verifiedTs),
             progress.totals().objectCount(),
             progress.totals().logicalBytes() / 1_000_000,
             position.currentStep().isEmpty()

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 
 /** Prints how much of a long job is done and how long the rest will take, every ten seconds. */
 final class ProgressEstimate {
@@ -19,9 +20,18 @@ final class ProgressEstimate {
     this.output = output;
   }
 
-  synchronized void reportFraction(double fraction) {
+  void reportFraction(double fraction) {
+    reportFraction(() -> fraction);
+  }
+
+  /** Calls {@code computeFraction} only when a report is due. */
+  synchronized void reportFraction(DoubleSupplier computeFraction) {
     Duration now = elapsed.elapsed();
-    if (fraction > 0 && fraction < 1 && now.compareTo(nextReportTime) >= 0) {
+    if (now.compareTo(nextReportTime) < 0) {
+      return;
+    }
+    double fraction = computeFraction.getAsDouble();
+    if (fraction > 0 && fraction < 1) {
       nextReportTime = now.plus(INTERVAL);
       long remainingSeconds =
           (long) Math.ceil((double) now.toSeconds() * (1 - fraction) / fraction);

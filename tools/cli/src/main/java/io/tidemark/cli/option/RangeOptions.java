@@ -1,9 +1,11 @@
 package io.tidemark.cli.option;
 
+import com.google.common.base.Utf8;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -51,6 +53,24 @@ public final class RangeOptions extends EncodingOption {
             "--prefix", prefixArguments, text -> KeyRange.ofPrefix(getEncoding().parseKey(text))));
     ranges.addAll(parseOption("--key", keyArguments, this::parseSingleKey));
     return ranges.isEmpty() ? KeyRanges.ALL : new KeyRanges(ranges);
+  }
+
+  /** Returns the {@code --range} argument of {@code range}, whose bounds must be printable. */
+  public String formatRange(KeyRange range) {
+    return getEncoding().formatKey(range.startKey())
+        + SEPARATOR
+        + (range.endKey().isMaximum() ? "" : getEncoding().formatKey(range.endKey()));
+  }
+
+  /** Returns whether {@code key} can be a bound of a {@code --range} argument on one line. */
+  public boolean isPrintableBound(Key key) {
+    if (getEncoding() == Encoding.UTF8 && !Utf8.isWellFormed(key.getBytes())) {
+      return false;
+    }
+    String text = getEncoding().formatKey(key);
+    return key.size() <= Limits.MAX_KEY_BYTES
+        && !("." + text + ".").contains(SEPARATOR)
+        && text.chars().noneMatch(character -> character <= ' ' || character == '\ufffd');
   }
 
   private KeyRange parseSingleKey(String text) {
