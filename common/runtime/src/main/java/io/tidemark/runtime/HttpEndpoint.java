@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
@@ -24,9 +26,13 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
-/** The HTTP port of a server process: {@code /metrics}, {@code /healthz} and extra handlers. */
+/**
+ * The HTTP port of a server process: {@code /metrics}, {@code /healthz} and extra handlers. With
+ * TLS, a caller without a certificate learns only the status code of {@code /healthz}.
+ */
 public final class HttpEndpoint implements AutoCloseable {
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
@@ -38,7 +44,7 @@ public final class HttpEndpoint implements AutoCloseable {
     this.server = server;
     addHealthCheck("serving", () -> serving);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/metrics", new MetricsHandler());
+    addHandler("/metrics", new MetricsHandler());
     server.createContext("/healthz", this::reportHealth);
     server.start();
   }
@@ -75,7 +81,26 @@ public final class HttpEndpoint implements AutoCloseable {
 
   /** Serves every path that starts with {@code pathPrefix}, each request on a virtual thread. */
   public void addHandler(String pathPrefix, HttpHandler handler) {
-    server.createContext(pathPrefix, handler);
+    server.createContext(
+        pathPrefix,
+        exchange -> {
+          if (isAuthorized(exchange)) {
+            handler.handle(exchange);
+          } else {
+            byte[] body = "a client certificate with the role reader is required\n".getBytes(UTF_8);
+            sendResponse(exchange, HTTP_FORBIDDEN, PLAIN_TEXT, body);
+          }
+        });
+  }
+
+  /** The handshake has verified the authority and the role of any certificate that was sent. */
+  private static boolean isAuthorized(HttpExchange exchange) {
+    try {
+      return !(exchange instanceof HttpsExchange secure)
+          || secure.getSSLSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
   }
 
   /** Makes {@code /healthz} answer 503 and list {@code name} while {@code isHealthy} is false. */
@@ -102,7 +127,7 @@ public final class HttpEndpoint implements AutoCloseable {
           @Override
           public void configure(HttpsParameters connection) {
             SSLParameters parameters = context.getDefaultSSLParameters();
-            parameters.setNeedClientAuth(true);
+            parameters.setWantClientAuth(true);
             connection.setSSLParameters(parameters);
           }
         });
@@ -118,7 +143,10 @@ public final class HttpEndpoint implements AutoCloseable {
     if (failedChecks.isEmpty()) {
       sendResponse(exchange, HTTP_OK, PLAIN_TEXT, "ok\n".getBytes(UTF_8));
     } else {
-      String body = "failed checks: " + String.join(", ", failedChecks) + "\n";
+      String body =
+          isAuthorized(exchange)
+              ? "failed checks: " + String.join(", ", failedChecks) + "\n"
+              : "unavailable\n";
       sendResponse(exchange, HTTP_UNAVAILABLE, PLAIN_TEXT, body.getBytes(UTF_8));
     }
   }

@@ -102,13 +102,15 @@ class MonitoringIT {
   }
 
   @Test
-  void exportsTheVerifiedTime() {
+  void exportsTheVerifiedAndTheEarliestTime() {
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
             () ->
                 assertThat(scrapeMetricNames())
-                    .contains("tidemark_task_verified_timestamp_seconds"));
+                    .contains(
+                        "tidemark_task_verified_timestamp_seconds",
+                        "tidemark_task_earliest_timestamp_seconds"));
   }
 
   @ParameterizedTest

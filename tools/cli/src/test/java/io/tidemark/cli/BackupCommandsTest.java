@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -237,6 +239,45 @@ class BackupCommandsTest {
       command.interrupt();
       command.join();
     }
+  }
+
+  @Test
+  void followingCopyExportsItsWindowAndLag(@TempDir Path destination) throws Exception {
+    Instant startTime = Instant.parse("2026-01-01T00:00:00Z");
+    var _ = writeBackup(startTime);
+    Thread command =
+        Thread.startVirtualThread(
+            () -> {
+              var _ =
+                  runCommand(
+                      "backup",
+                      "copy",
+                      "--destination=file://" + destination,
+                      "--follow",
+                      "--http-listen=127.0.0.1:0");
+            });
+    try {
+      waitForProgress("The copy is restorable");
+      long minLagSeconds = Duration.between(startTime, Instant.now()).toSeconds() - 1;
+
+      assertThat(readGauge("tidemark_copy_earliest_timestamp_seconds"))
+          .isEqualTo((double) startTime.getEpochSecond());
+      assertThat(readGauge("tidemark_copy_checkpoint_timestamp_seconds"))
+          .isEqualTo(startTime.getEpochSecond() + 1.0);
+      assertThat(readGauge("tidemark_copy_lag_seconds"))
+          .isGreaterThanOrEqualTo((double) minLagSeconds);
+    } finally {
+      command.interrupt();
+      command.join();
+    }
+  }
+
+  private static double readGauge(String name) {
+    return PrometheusRegistry.defaultRegistry.scrape().stream()
+        .filter(snapshot -> snapshot.getMetadata().getName().equals(name))
+        .map(snapshot -> ((GaugeSnapshot) snapshot).getDataPoints().getFirst().getValue())
+        .findFirst()
+        .orElseThrow();
   }
 
   private void waitForProgress(String text) {

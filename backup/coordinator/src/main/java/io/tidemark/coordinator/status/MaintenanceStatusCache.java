@@ -22,6 +22,7 @@ final class MaintenanceStatusCache {
   private final StorageCache storages;
   private final Cache<IncarnationId, Optional<String>> damageReports;
   private final Cache<IncarnationId, Optional<Long>> verifiedTimes;
+  private final Cache<IncarnationId, Long> earliestTimes;
   private final Cache<IncarnationId, Optional<String>> storageWarnings;
 
   /** Caches each result for {@code maxAge}, which may be zero. A failure is not cached. */
@@ -29,6 +30,7 @@ final class MaintenanceStatusCache {
     this.storages = storages;
     damageReports = CacheBuilder.newBuilder().expireAfterWrite(maxAge).build();
     storageWarnings = CacheBuilder.newBuilder().expireAfterWrite(maxAge).build();
+    earliestTimes = CacheBuilder.newBuilder().expireAfterWrite(maxAge).build();
     verifiedTimes = CacheBuilder.newBuilder().expireAfterWrite(maxAge).build();
   }
 
@@ -44,6 +46,10 @@ final class MaintenanceStatusCache {
         verifiedTimes,
         task,
         storage -> new StoredVerification(storage.store(), storage.getLayout()).readVerifiedTs());
+  }
+
+  long readEarliestTs(TaskRecord task) {
+    return readValue(earliestTimes, task, TaskStorage::readEarliestTs);
   }
 
   /** The mirror shows the result of the owner's probe, so this writes nothing. */

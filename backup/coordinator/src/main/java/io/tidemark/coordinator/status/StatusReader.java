@@ -162,6 +162,7 @@ public final class StatusReader {
         Future<TaskProgress> progress,
         Future<Optional<String>> damage,
         Future<Optional<Long>> verifiedTs,
+        Future<Long> earliestTs,
         Future<Optional<String>> storageWarning) {}
     Instant now = Instant.now();
     Deadline deadline = Deadlines.createDeadline(timeout);
@@ -178,6 +179,7 @@ public final class StatusReader {
                             .orElseGet(() -> startRead(() -> ownerClient.getTaskProgress(task))),
                         startRead(() -> maintenance.readDamage(task)),
                         startRead(() -> maintenance.readVerifiedTs(task)),
+                        startRead(() -> maintenance.readEarliestTs(task)),
                         startRead(() -> maintenance.readStorageWarning(task))))
             .toList();
     List<TaskSample> samples = new ArrayList<>();
@@ -199,6 +201,10 @@ public final class StatusReader {
           .findValue()
           .flatMap(Function.identity())
           .ifPresent(status::setVerifiedTs);
+      ReadResult.awaitResult(read.earliestTs(), deadline, "backup storage")
+          .findValue()
+          .filter(_ -> status.hasCheckpointTs())
+          .ifPresent(status::setEarliestTs);
       ReadResult.awaitResult(read.storageWarning(), deadline, "backup storage")
           .findValue()
           .flatMap(Function.identity())

@@ -64,6 +64,13 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
           labels,
           Timestamps.toMillis(task.getCheckpointTs()) / 1000.0);
     }
+    if (task.hasEarliestTs()) {
+      gauges.addPoint(
+          "tidemark_task_earliest_timestamp_seconds",
+          "The earliest Unix time that the task's backup can restore",
+          labels,
+          Timestamps.toMillis(task.getEarliestTs()) / 1000.0);
+    }
     if (task.hasVerifiedTs()) {
       gauges.addPoint(
           "tidemark_task_verified_timestamp_seconds",

@@ -44,7 +44,12 @@ class StorageUrlTest {
             .endpoint("http://127.0.0.1:9000")
             .build();
 
-    assertThat(S3Clients.createAmazonEndpointProvider().resolveEndpoint(parameters).join().url())
+    assertThat(
+            S3Clients.createAmazonEndpointProvider()
+                .resolveEndpoint(parameters)
+                .join()
+                .endpointUrl()
+                .toUri())
         .hasHost("backups.s3.eu-west-1.amazonaws.com");
   }
 

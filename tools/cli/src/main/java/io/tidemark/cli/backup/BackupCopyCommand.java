@@ -90,6 +90,12 @@ final class BackupCopyCommand extends BaseCommand {
       description = "With --follow, the pause between rounds. Default: ${DEFAULT-VALUE}.")
   private Duration interval;
 
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      description = "With --follow, serve /metrics and /healthz there, without TLS.")
+  private Optional<String> httpListenAddress = Optional.empty();
+
   @Mixin private MaintenanceOptions maintenanceOptions;
 
   private final Supplier<LockExtender> lockExtender =
@@ -101,6 +107,9 @@ final class BackupCopyCommand extends BaseCommand {
     StorageUrl.checkNewUrl(destinationUrl);
     InputChecks.checkPositive("--interval", interval);
     retention.ifPresent(value -> InputChecks.checkPositive("--retention", value));
+    if (httpListenAddress.isPresent() && !isFollowing) {
+      throw new InvalidInputException("--http-listen requires --follow");
+    }
     Backup source;
     try (ObjectStore store = backupOptions.openStore()) {
       source = backupOptions.openBackup(store);
@@ -129,11 +138,14 @@ final class BackupCopyCommand extends BaseCommand {
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     Future<?> maintenance = executor.submit(() -> {});
     boolean hasCopied = false;
+    Optional<CopyMetrics> metrics =
+        httpListenAddress.map(address -> new CopyMetrics(layout.task(), address));
     try {
       while (true) {
         try {
           BackupCopier.Result round = runRound(layout, encryption, hasCopied);
           hasCopied = true;
+          metrics.ifPresent(gauges -> gauges.recordRound(round.copy()));
           if (isJson()) {
             printJsonLine(createResult(round));
             getOut().flush();
@@ -154,6 +166,7 @@ final class BackupCopyCommand extends BaseCommand {
       }
     } finally {
       executor.shutdownNow();
+      metrics.ifPresent(CopyMetrics::close);
     }
   }
 

@@ -21,15 +21,22 @@ import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.runtime.rpc.TlsCredentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +107,37 @@ class MutualTlsTest {
   void readerCanScrapeMetrics() throws Exception {
     assertThat(requestMetrics(authority.getFiles("reader")))
         .contains("tidemark_tls_certificate_expiry_timestamp_seconds");
+  }
+
+  @Test
+  void callerWithoutCertificateLearnsOnlyTheStatusOfTheHealthCheck() throws Exception {
+    server.getHttpEndpoint().addHandler("/", exchange -> exchange.sendResponseHeaders(204, -1));
+    SSLContext anonymous = createAnonymousContext();
+    SSLContext reader =
+        TlsCredentials.forConfig(authority.getFiles("reader")).createSslContext(Role.NODE);
+
+    assertThat(requestPath(anonymous, "/healthz")).isEqualTo("503 unavailable\n");
+    assertThat(requestPath(reader, "/healthz")).isEqualTo("503 failed checks: serving\n");
+    server.getHttpEndpoint().setServing(true);
+    assertThat(requestPath(anonymous, "/healthz")).isEqualTo("200 ok\n");
+    assertThat(requestPath(anonymous, "/healthz/../metrics")).doesNotContain("tidemark_");
+    assertThat(requestPath(anonymous, "/metrics")).startsWith("403 ");
+    assertThat(requestPath(anonymous, "/status.json")).startsWith("403 ");
+    assertThat(requestPath(reader, "/status.json")).startsWith("204 ");
+  }
+
+  private SSLContext createAnonymousContext() throws IOException, GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    try (InputStream input = Files.newInputStream(authority.getFiles("reader").caFile())) {
+      authorities.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(authorities);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, factory.getTrustManagers(), null);
+    return context;
   }
 
   @Test
@@ -178,14 +216,18 @@ class MutualTlsTest {
   }
 
   private String requestMetrics(TlsConfig tls) throws IOException, InterruptedException {
-    URI uri = URI.create("https://" + server.getHttpAddress() + "/metrics");
-    try (HttpClient client =
-        HttpClient.newBuilder()
-            .sslContext(TlsCredentials.forConfig(tls).createSslContext(Role.NODE))
-            .build()) {
-      return client
-          .send(HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), BodyHandlers.ofString())
-          .body();
+    return requestPath(TlsCredentials.forConfig(tls).createSslContext(Role.NODE), "/metrics");
+  }
+
+  /** Returns the status code and the body. */
+  private String requestPath(SSLContext context, String path)
+      throws IOException, InterruptedException {
+    URI uri = URI.create("https://" + server.getHttpAddress() + path);
+    try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
+      HttpResponse<String> response =
+          client.send(
+              HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), BodyHandlers.ofString());
+      return response.statusCode() + " " + response.body();
     }
   }
 
