@@ -1,6 +1,8 @@
 package io.tidemark.runtime.rpc;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.IoEventLoop;
+import io.grpc.netty.shaded.io.netty.channel.IoHandlerFactory;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
@@ -8,6 +10,7 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
 /** The network threads of this process. Thread-safe. */
@@ -48,7 +51,13 @@ public final class EventLoops {
         new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
             new DefaultThreadFactory(name, /* daemon= */ true),
-            NioIoHandler.newFactory());
+            NioIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(
+              Executor executor, IoHandlerFactory handlers, Object... arguments) {
+            return new MillisecondEventLoop(this, executor, handlers);
+          }
+        };
     GROUPS.add(group);
     return group;
   }
