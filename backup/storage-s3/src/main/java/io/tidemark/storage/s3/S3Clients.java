@@ -143,6 +143,7 @@ public final class S3Clients {
                 override
                     .retryStrategy(AwsRetryStrategy.doNotRetry())
                     .addExecutionInterceptor(new RequestHeaders(profileProperties))
+                    .addExecutionInterceptor(new SignedRequestTemplate.Interceptor())
                     .defaultProfileFileSupplier(createProfileSupplier()))
         // A disaster recovery reads a bucket in another region than its own.
         .crossRegionAccessEnabled(true)

@@ -1,5 +1,6 @@
 package io.tidemark.storage.s3;
 
+import com.google.common.base.Ticker;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.tidemark.storage.s3.S3Failures.BRIEF_RETRIES;
 import static io.tidemark.storage.s3.S3Failures.BULK_RETRIES;
@@ -83,6 +84,7 @@ final class S3ObjectStore implements ObjectStore {
   private final String prefix;
   private final CheckpointVersionLocks locks = new CheckpointVersionLocks();
   private final PendingReplacements replacements = new PendingReplacements();
+  private final ExistenceChecks existenceChecks = new ExistenceChecks(Ticker.systemTicker());
 
   S3ObjectStore(S3Client client, String bucket, String prefix) {
     this.client = client;
@@ -136,6 +138,22 @@ final class S3ObjectStore implements ObjectStore {
     } finally {
       largeReadPermits.release();
     }
+  }
+
+  @Override
+  public boolean containsObject(String name) {
+    if (existenceChecks.confirmObject(prefix + name)) {
+      return true;
+    }
+    var request =
+        GetObjectRequest.builder()
+            .range("bytes=0-0")
+            .overrideConfiguration(
+                S3Timeouts.limitRead(1).toBuilder()
+                    .putExecutionAttribute(
+                        SignedRequestTemplate.LISTENER, existenceChecks::setTemplate)
+                    .build());
+    return download(name, request, BULK_RETRIES).isPresent();
   }
 
   private Optional<StoredObject> download(
@@ -440,6 +458,7 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void close() {
+    existenceChecks.close();
     replacements.closeAfterRequests(client::close);
   }
 }
