@@ -41,9 +41,12 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   private static final int MAX_PAGE_SIZE = 20_000;
   private static final int MAX_LOOKUP_SIZE = 256;
 
+  /** Each node has at most one heartbeat in progress. */
+  private static final int MAX_HEARTBEAT_COUNT = 4096;
+
   private final CallQueue lookups = new CallQueue("lookup", 1, 512);
   private final CallQueue downloads = new CallQueue("download", 1, 32);
-  private final CallQueue heartbeats = new CallQueue("heartbeat", 1, 1024);
+  private final CallQueue heartbeats = new CallQueue("heartbeat", 1, MAX_HEARTBEAT_COUNT);
   private final CallQueue fleetCalls = new CallQueue("fleet", 2, 32);
   private final Supplier<PlacementTerm> termSupplier;
   private final RoutingTable routingTable;

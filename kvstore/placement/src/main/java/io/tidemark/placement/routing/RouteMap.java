@@ -1,5 +1,17 @@
 package io.tidemark.placement.routing;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import io.tidemark.api.KeyRanges;
+import com.google.common.collect.Sets;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.Streams;
@@ -29,9 +41,22 @@ import java.util.stream.Stream;
  */
 final class RouteMap {
   private final Map<GroupId, RegionSet> regionsByGroup = new HashMap<>();
-  private final RangeMap<Key, GroupId> routes = TreeRangeMap.create();
+
+  /**
+   * The group of the keys from each entry to the next, or empty if none has reported them. Adjacent
+   * entries differ, and the first has {@link Key#MINIMUM}.
+   */
+  private final NavigableMap<Key, Optional<GroupId>> routes =
+      new TreeMap<>(Map.of(Key.MINIMUM, Optional.empty()));
+
 
   private final SequencedSet<GroupId> unindexedGroups = new LinkedHashSet<>();
+
+  /**
+   * By group, the ranges that it reports and that a later report of another group has taken. Only
+   * these groups and the unindexed ones can take a withdrawn range over.
+   */
+  private final Map<GroupId, Set<KeyRange>> shadowedRanges = new HashMap<>();
 
   /** Stores the first report of {@code group}, and changes no route yet. */
   void addUnindexedGroup(GroupId group, RegionSet regions) {
@@ -73,15 +98,23 @@ final class RouteMap {
 
   /** Changes the regions of {@code group}, and returns the resulting route changes in order. */
   List<Route> applyDifference(GroupId group, RegionSet.Difference difference) {
-    regionsByGroup.put(group, getRegions(group).apply(difference));
+    RegionSet regions = getRegions(group).apply(difference);
+    regionsByGroup.put(group, regions);
     List<Route> changes = new ArrayList<>();
-    for (KeyRange removed : difference.removed()) {
-      regionsByGroup.forEach(
-          (holder, regions) -> {
-            for (KeyRange region : regions.findOverlapping(removed)) {
-              assignRange(new Route(region.intersect(removed).orElseThrow(), holder), changes);
-            }
+    if (!difference.removed().isEmpty()) {
+      shadowedRanges.computeIfPresent(
+          group,
+          (_, ranges) -> {
+            ranges.removeIf(range -> regions.findOverlapping(range).isEmpty());
+            return ranges.isEmpty() ? null : ranges;
           });
+    }
+    // A split or a merge withdraws no key.
+    for (KeyRange withdrawn :
+        new KeyRanges(difference.removed()).subtract(new KeyRanges(difference.added())).ranges()) {
+      for (GroupId holder : List.copyOf(Sets.union(shadowedRanges.keySet(), unindexedGroups))) {
+        getRegions(holder).clip(withdrawn).forEach(part -> assignRange(new Route(part, holder), changes));
+      }
     }
     difference.added().forEach(region -> assignRange(new Route(region, group), changes));
     return changes;
@@ -89,28 +122,68 @@ final class RouteMap {
 
   /** Returns the whole routes that overlap {@code range}, lazily and in key order. */
   Stream<Route> streamRoutes(KeyRange range) {
-    Map.Entry<Range<Key>, GroupId> first = routes.getEntry(range.startKey());
-    Key startKey = first == null ? range.startKey() : first.getKey().lowerEndpoint();
     // The iterator avoids Collection.stream(), which would count all remaining entries.
+    PeekingIterator<Map.Entry<Key, Optional<GroupId>>> entries =
+        Iterators.peekingIterator(
+            routes.tailMap(findEntry(range.startKey()).getKey(), true).entrySet().iterator());
     return Streams.stream(
-            routes.subRangeMap(Range.atLeast(startKey)).asMapOfRanges().entrySet().iterator())
-        .map(RouteMap::toRoute)
-        .takeWhile(route -> route.range().overlaps(range));
+        new AbstractIterator<Route>() {
+          @Override
+          protected @Nullable Route computeNext() {
+            while (entries.hasNext() && entries.peek().getKey().compareTo(range.endKey()) < 0) {
+              Map.Entry<Key, Optional<GroupId>> entry = entries.next();
+              if (entry.getValue().isPresent()) {
+                Key endKey = entries.hasNext() ? entries.peek().getKey() : Key.MAXIMUM;
+                return new Route(new KeyRange(entry.getKey(), endKey), entry.getValue().get());
+              }
+            }
+            return endOfData();
+          }
+        });
+  }
+
+  private Map.Entry<Key, Optional<GroupId>> findEntry(Key key) {
+    return requireNonNull(routes.floorEntry(key));
   }
 
   private void assignRange(Route route, List<Route> changes) {
-    Range<Key> range = Range.closedOpen(route.range().startKey(), route.range().endKey());
-    Map.Entry<Range<Key>, GroupId> current = routes.getEntry(range.lowerEndpoint());
-    if (current == null
-        || !current.getValue().equals(route.group())
-        || !current.getKey().encloses(range)) {
-      routes.putCoalescing(range, route.group());
-      changes.add(route);
+    Key startKey = route.range().startKey();
+    Key endKey = route.range().endKey();
+    Optional<GroupId> group = Optional.of(route.group());
+    Map.Entry<Key, Optional<GroupId>> first = findEntry(startKey);
+    Map.Entry<Key, Optional<GroupId>> last = findEntry(endKey);
+    Map<Key, Optional<GroupId>> interior =
+        first.getKey().equals(last.getKey())
+            ? new HashMap<>()
+            : routes.subMap(startKey, false, endKey, false);
+    if (first.getValue().equals(group) && interior.isEmpty()) {
+      return;
+    }
+    recordShadowedRanges(first.getValue(), route);
+    interior.values().forEach(holder -> recordShadowedRanges(holder, route));
+    interior.clear();
+    if (!endKey.equals(Key.MAXIMUM)) {
+      setBoundary(endKey, group, last.getValue());
+    }
+    Map.Entry<Key, Optional<GroupId>> previous =
+        first.getKey().equals(startKey) ? routes.lowerEntry(startKey) : first;
+    setBoundary(startKey, previous == null ? Optional.empty() : previous.getValue(), group);
+    changes.add(route);
+  }
+
+  private void setBoundary(Key key, Optional<GroupId> groupBefore, Optional<GroupId> groupAfter) {
+    if (groupBefore.equals(groupAfter)) {
+      routes.remove(key);
+    } else {
+      routes.put(key, groupAfter);
     }
   }
 
-  private static Route toRoute(Map.Entry<Range<Key>, GroupId> entry) {
-    Range<Key> range = entry.getKey();
-    return new Route(new KeyRange(range.lowerEndpoint(), range.upperEndpoint()), entry.getValue());
+  private void recordShadowedRanges(Optional<GroupId> holder, Route next) {
+    if (holder.isPresent() && !holder.get().equals(next.group())) {
+      for (KeyRange part : getRegions(holder.get()).clip(next.range())) {
+        shadowedRanges.computeIfAbsent(holder.get(), _ -> new HashSet<>()).add(part);
+      }
+    }
   }
 }

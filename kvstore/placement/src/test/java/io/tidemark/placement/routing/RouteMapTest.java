@@ -55,6 +55,13 @@ class RouteMapTest {
       changes.addAll(applyReport(map, group, listRegions(groupsByStartKey, group)));
     }
 
+    List<Route> routes = map.streamRoutes(KeyRange.ALL).toList();
+    for (int index = 1; index < routes.size(); index++) {
+      Route previous = routes.get(index - 1);
+      if (previous.range().endKey().equals(routes.get(index).range().startKey())) {
+        assertThat(routes.get(index).group()).as("seed=%d", seed).isNotEqualTo(previous.group());
+      }
+    }
     for (int key = 0; key < KEY_COUNT; key++) {
       KeyRange range = createRange(key, key + 1);
       changes.addAll(map.indexKey(range.startKey()));
