@@ -45,7 +45,7 @@ public final class RequestDuplicator {
         || hedger.getSpreadMillis() < MIN_SPREAD_MILLIS) {
       return hedger.sendRequest(request, copyListener);
     }
-    var copies = new ExecutorCompletionService<T>(Thread::startVirtualThread);
+    var copies = new ExecutorCompletionService<T>(hedger.getExecutor());
     copies.submit(() -> timeRequest(request));
     copyListener.run();
     copies.submit(request::get);

@@ -6,6 +6,7 @@ import com.google.common.math.Quantiles;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.Futures;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,17 @@ public final class RequestHedger {
   private static final long INITIAL_DELAY_MILLIS = 1000;
 
   private final EvictingQueue<Long> latenciesMillis = EvictingQueue.create(SAMPLE_COUNT);
+  private final Executor executor;
+
+  /** Runs each copy of a request on a virtual thread. */
+  public RequestHedger() {
+    this(Thread::startVirtualThread);
+  }
+
+  /** {@code executor} must start each copy of a request at once. */
+  public RequestHedger(Executor executor) {
+    this.executor = executor;
+  }
 
   /**
    * Returns or throws as the first copy of {@code request} to finish does. After a failure it does
@@ -46,7 +58,7 @@ public final class RequestHedger {
 
   private <T> T raceCopies(Supplier<T> request, Runnable hedgeListener)
       throws InterruptedException {
-    var copies = new ExecutorCompletionService<T>(Thread::startVirtualThread);
+    var copies = new ExecutorCompletionService<T>(executor);
     var stopwatch = Stopwatch.createStarted();
     copies.submit(request::get);
     Future<T> result = copies.poll(getDelayMillis(), TimeUnit.MILLISECONDS);
@@ -60,6 +72,10 @@ public final class RequestHedger {
     T value = Futures.awaitResult(result);
     recordLatency(stopwatch.elapsed());
     return value;
+  }
+
+  Executor getExecutor() {
+    return executor;
   }
 
   public synchronized void recordLatency(Duration latency) {

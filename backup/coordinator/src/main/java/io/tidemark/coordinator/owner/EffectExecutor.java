@@ -71,7 +71,13 @@ final class EffectExecutor implements AutoCloseable {
   private final Supplier<TaskStorage> storage;
   private final CheckpointWriter writer;
   private final LogScanner logScanner = new LogScanner();
-  private final RequestDuplicator checkDuplicator = new RequestDuplicator(new RequestHedger());
+
+  /** A request on a virtual thread also wakes the JDK's poller and timer threads, several times. */
+  private final ExecutorService checkExecutor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("check-object").daemon().factory());
+
+  private final RequestDuplicator checkDuplicator =
+      new RequestDuplicator(new RequestHedger(checkExecutor));
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
   private volatile @Nullable BaseSnapshotDriver snapshotDriver;
@@ -108,7 +114,11 @@ final class EffectExecutor implements AutoCloseable {
       case TaskEffect.WriteCheckpoint write ->
           runAsync(() -> writeCheckpoint(write), TaskEvent.WriteFailed::new);
       case TaskEffect.FindObject(String name) ->
-          runAsync(() -> findObject(name), error -> new TaskEvent.ObjectCheckFailed(name, error));
+          checkExecutor.execute(
+              () ->
+                  runOperation(
+                      () -> findObject(name),
+                      error -> new TaskEvent.ObjectCheckFailed(name, error)));
       case TaskEffect.ScanLog(long baselineTs) ->
           runAsync(
               () -> new TaskEvent.LogScanned(logScanner.readNewFooters(storage.get(), baselineTs)),
@@ -152,21 +162,24 @@ final class EffectExecutor implements AutoCloseable {
   @Override
   public synchronized void close() {
     executor.shutdownNow();
+    checkExecutor.shutdownNow();
     stopSnapshot();
   }
 
   private void runAsync(Supplier<TaskEvent> operation, Function<String, TaskEvent> failureEvent) {
-    executor.execute(
-        () -> {
-          TaskEvent event;
-          try {
-            event = operation.get();
-          } catch (RuntimeException e) {
-            logFailure(e);
-            event = failureEvent.apply(String.valueOf(e.getMessage()));
-          }
-          eventConsumer.accept(event);
-        });
+    executor.execute(() -> runOperation(operation, failureEvent));
+  }
+
+  private void runOperation(
+      Supplier<TaskEvent> operation, Function<String, TaskEvent> failureEvent) {
+    TaskEvent event;
+    try {
+      event = operation.get();
+    } catch (RuntimeException e) {
+      logFailure(e);
+      event = failureEvent.apply(String.valueOf(e.getMessage()));
+    }
+    eventConsumer.accept(event);
   }
 
   private void logFailure(RuntimeException failure) {

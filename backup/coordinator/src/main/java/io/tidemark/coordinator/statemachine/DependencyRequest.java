@@ -36,6 +36,10 @@ final class DependencyRequest {
         && findIncompleteGroup(barrier, baselineTs).isPresent();
   }
 
+  long getRequestedTs() {
+    return requestedTs;
+  }
+
   /** Returns the closed timestamp of the last entries whose dependencies the nodes must list. */
   long renewRequest(@Nullable RejoinBarrier barrier, long baselineTs) {
     long requiredTs = computeRequiredTs(barrier, baselineTs);

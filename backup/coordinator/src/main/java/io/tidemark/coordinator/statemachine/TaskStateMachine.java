@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +40,8 @@ public final class TaskStateMachine {
 
   private static final Duration STORAGE_STALL_TIMEOUT = Duration.ofMillis(1500);
 
-  /** How often offsets are recorded without a publish, and how often a node receives feedback. */
-  private static final Duration FEEDBACK_INTERVAL = Duration.ofSeconds(1);
-
-  /** Lengthens the feedback interval in a cluster that would need more calls. */
-  private static final int MAX_FEEDBACK_CALLS_PER_SECOND = 300;
+  /** How often offsets are recorded without a publish. */
+  private static final Duration OFFSET_RECORD_INTERVAL = Duration.ofSeconds(1);
 
   private final TaskSpec spec;
   private final String clusterId;
@@ -58,6 +54,7 @@ public final class TaskStateMachine {
   private final ReferencedGroups referencedGroups;
   private final DependencyRequest dependencyRequest;
   private final PublishPacer pacer;
+  private final FeedbackSchedule feedbackSchedule;
   private final SerialOperation write = new SerialOperation();
   private final SerialOperation recovery = new SerialOperation();
   private final SerialOperation registryUpdate = new SerialOperation();
@@ -69,7 +66,6 @@ public final class TaskStateMachine {
   private Owner owner;
 
   private TaskRecord task;
-  private Set<String> nodes = Set.of();
 
   /** The last version known to be in storage; null until the claim has landed. */
   private @Nullable Checkpoint stored;
@@ -83,7 +79,6 @@ public final class TaskStateMachine {
   private boolean areNodesIdle;
   private int rejectionCountAtLastWrite;
   private long lastWriteNanos;
-  private long lastFeedbackNanos;
 
   /** A suspended machine follows task commands, but publishes nothing. */
   public TaskStateMachine(
@@ -99,7 +94,7 @@ public final class TaskStateMachine {
     dependencyRequest = new DependencyRequest(coverage, spec.ranges());
     pacer = new PublishPacer(spec.flushInterval());
     lastWriteNanos = nowNanos;
-    lastFeedbackNanos = nowNanos;
+    feedbackSchedule = new FeedbackSchedule(nowNanos);
   }
 
   /** Applies {@code events}, which may be empty, at the monotonic time {@code nowNanos}. */
@@ -188,8 +183,8 @@ public final class TaskStateMachine {
     switch (event) {
       case TaskEvent.TaskUpdated updated -> {
         task = updated.task();
-        nodes = updated.nodes();
-        verifier.retainNodes(nodes);
+        feedbackSchedule.setNodes(updated.nodes());
+        verifier.retainNodes(updated.nodes());
       }
       case TaskEvent.UploadsReported(RunUploads uploads) -> addUploads(uploads);
       case TaskEvent.ObjectChecked(String objectName, boolean isFound) ->
@@ -323,29 +318,33 @@ public final class TaskStateMachine {
   }
 
   private void decideFeedback(Checkpoint checkpoint, long nowNanos, List<TaskEffect> effects) {
-    long intervalNanos =
-        FEEDBACK_INTERVAL.toNanos() * Math.ceilDiv(nodes.size(), MAX_FEEDBACK_CALLS_PER_SECOND);
-    boolean isIdle =
-        spec.idleFlushInterval() != null && activity.isIdle(checkpoint.getBaselineTs());
-    if (task.isLive()
-        && !isSuspended
-        && checkpoint.getState() != CheckpointState.REMOVED
-        && (nowNanos - lastFeedbackNanos >= intervalNanos
-            || (areNodesIdle && !isIdle)
-            || dependencyRequest.isRenewalDue(barrier, checkpoint.getBaselineTs()))) {
-      long listingTs = dependencyRequest.renewRequest(barrier, checkpoint.getBaselineTs());
-      areNodesIdle = isIdle;
-      lastFeedbackNanos = nowNanos;
-      for (String node : nodes) {
-        effects.add(
-            new TaskEffect.SendFeedback(
-                node,
-                verifier
-                    .createFeedback(node, checkpoint)
-                    .setIsIdle(isIdle)
-                    .setDependencyListingTs(listingTs)
-                    .build()));
-      }
+    if (!task.isLive() || isSuspended || checkpoint.getState() == CheckpointState.REMOVED) {
+      return;
+    }
+    long baselineTs = checkpoint.getBaselineTs();
+    boolean isIdle = spec.idleFlushInterval() != null && activity.isIdle(baselineTs);
+    List<String> recipients =
+        (areNodesIdle && !isIdle) || dependencyRequest.isRenewalDue(barrier, baselineTs)
+            ? feedbackSchedule.takeAllNodes(nowNanos)
+            : feedbackSchedule.takeDueNodes(nowNanos);
+    if (recipients.isEmpty()) {
+      return;
+    }
+    long previousListingTs = dependencyRequest.getRequestedTs();
+    long listingTs = dependencyRequest.renewRequest(barrier, baselineTs);
+    if (listingTs > previousListingTs) {
+      recipients = feedbackSchedule.takeAllNodes(nowNanos); // The request counts as sent to all.
+    }
+    areNodesIdle = isIdle;
+    for (String node : recipients) {
+      effects.add(
+          new TaskEffect.SendFeedback(
+              node,
+              verifier
+                  .createFeedback(node, checkpoint)
+                  .setIsIdle(isIdle)
+                  .setDependencyListingTs(listingTs)
+                  .build()));
     }
   }
 
@@ -434,7 +433,7 @@ public final class TaskStateMachine {
    */
   private Optional<Transition> selectOffsetRecord(Checkpoint checkpoint, long nowNanos) {
     // Healthy publishes are a flush interval apart, and a write just before one would delay it.
-    Duration delay = FEEDBACK_INTERVAL.plus(spec.flushInterval());
+    Duration delay = OFFSET_RECORD_INTERVAL.plus(spec.flushInterval());
     boolean isDue =
         verifier.getRejectionCount() != rejectionCountAtLastWrite
             || (nowNanos - lastWriteNanos >= delay.toNanos()

@@ -14,9 +14,9 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 
 /**
  * Finds objects by repeating a recent one-byte read of the SDK for other keys, with only its signer
- * and HTTP client. The owner checks 100 objects a second for each 300 nodes, and the rest of the SDK
- * costs several times as much. Only a success counts here, so the SDK still interprets every other
- * response. Thread-safe. See journal/owner-cost.md.
+ * and HTTP client. The owner checks 100 objects a second for each 300 nodes, and the rest of the
+ * SDK costs several times as much. Only a success counts here, so the SDK still interprets every
+ * other response. Thread-safe. See journal/owner-cost.md.
  */
 final class ExistenceChecks implements AutoCloseable {
   /** The SDK renews credentials at least a minute before they expire. */
@@ -79,7 +79,10 @@ final class ExistenceChecks implements AutoCloseable {
     try {
       HttpExecuteResponse response = template.client().prepareRequest(request).call();
       try (InputStream body =
-          response.responseBody().map(InputStream.class::cast).orElseGet(InputStream::nullInputStream)) {
+          response
+              .responseBody()
+              .map(InputStream.class::cast)
+              .orElseGet(InputStream::nullInputStream)) {
         return response.httpResponse().statusCode() == PARTIAL_CONTENT && body.read() >= 0;
       }
     } catch (IOException | IllegalStateException _) {

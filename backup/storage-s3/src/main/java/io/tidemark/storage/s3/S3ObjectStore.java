@@ -1,6 +1,5 @@
 package io.tidemark.storage.s3;
 
-import com.google.common.base.Ticker;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.tidemark.storage.s3.S3Failures.BRIEF_RETRIES;
 import static io.tidemark.storage.s3.S3Failures.BULK_RETRIES;
@@ -10,6 +9,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.base.Ticker;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;

@@ -1,33 +1,31 @@
 package io.tidemark.placement.routing;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import io.tidemark.api.KeyRanges;
 import com.google.common.collect.Sets;
-import java.util.HashSet;
-import java.util.Set;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeMap;
 import com.google.common.collect.Streams;
-import com.google.common.collect.TreeRangeMap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives one group per key from the regions that each group last reported. Not thread-safe.
@@ -48,7 +46,6 @@ final class RouteMap {
    */
   private final NavigableMap<Key, Optional<GroupId>> routes =
       new TreeMap<>(Map.of(Key.MINIMUM, Optional.empty()));
-
 
   private final SequencedSet<GroupId> unindexedGroups = new LinkedHashSet<>();
 
@@ -113,7 +110,9 @@ final class RouteMap {
     for (KeyRange withdrawn :
         new KeyRanges(difference.removed()).subtract(new KeyRanges(difference.added())).ranges()) {
       for (GroupId holder : List.copyOf(Sets.union(shadowedRanges.keySet(), unindexedGroups))) {
-        getRegions(holder).clip(withdrawn).forEach(part -> assignRange(new Route(part, holder), changes));
+        getRegions(holder)
+            .clip(withdrawn)
+            .forEach(part -> assignRange(new Route(part, holder), changes));
       }
     }
     difference.added().forEach(region -> assignRange(new Route(region, group), changes));
