@@ -129,10 +129,14 @@ final class RouteMap {
         new AbstractIterator<Route>() {
           @Override
           protected @Nullable Route computeNext() {
-            while (entries.hasNext() && entries.peek().getKey().compareTo(range.endKey()) < 0) {
-              Map.Entry<Key, Optional<GroupId>> entry = entries.next();
+            while (entries.hasNext()) {
+              Map.Entry<Key, Optional<GroupId>> entry = requireNonNull(entries.next());
+              if (entry.getKey().compareTo(range.endKey()) >= 0) {
+                break;
+              }
               if (entry.getValue().isPresent()) {
-                Key endKey = entries.hasNext() ? entries.peek().getKey() : Key.MAXIMUM;
+                Key endKey =
+                    entries.hasNext() ? requireNonNull(entries.peek()).getKey() : Key.MAXIMUM;
                 return new Route(new KeyRange(entry.getKey(), endKey), entry.getValue().get());
               }
             }
