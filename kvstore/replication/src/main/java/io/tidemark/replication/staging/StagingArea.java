@@ -37,8 +37,11 @@ import org.slf4j.LoggerFactory;
 public final class StagingArea {
   private static final Logger logger = LoggerFactory.getLogger(StagingArea.class);
 
-  /** A file that nobody holds is deleted after this time without a request. */
-  static final Duration IDLE_LIFETIME = Duration.ofMinutes(2);
+  /**
+   * A file that nobody holds is deleted after this many calls of {@link #deleteExpiredFiles}
+   * without a request. Unlike elapsed time, they do not count a pause of the process.
+   */
+  static final int MAX_IDLE_PASSES = 6;
 
   /** A download pauses after this time without a request, to leave the link to other files. */
   static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofSeconds(5);
@@ -65,6 +68,7 @@ public final class StagingArea {
     FileLocation source = FileLocation.getDefaultInstance();
     @Nullable CompletableFuture<Void> download;
     long lastRequestNanos;
+    int idlePassCount;
     boolean isComplete;
 
     /** Whether the creator of the file may still ask other nodes to download it. */
@@ -111,6 +115,9 @@ public final class StagingArea {
     } catch (IOException e) {
       deletePath(staged.path);
       throw createWriteFailure(staged, e);
+    } catch (RuntimeException e) {
+      deletePath(staged.path);
+      throw e;
     }
     FileIdentity file =
         FileIdentity.newBuilder()
@@ -139,6 +146,7 @@ public final class StagingArea {
   public synchronized CompletableFuture<Void> requestFile(FileLocation source) {
     StagedFile staged = files.computeIfAbsent(source.getFile(), _ -> allocateFile());
     staged.lastRequestNanos = ticker.read();
+    staged.idlePassCount = 0;
     staged.source = source;
     if (staged.isComplete) {
       return CompletableFuture.completedFuture(null);
@@ -165,7 +173,7 @@ public final class StagingArea {
     for (FileIdentity file : claimedFiles) {
       StagedFile staged = requireNonNull(files.get(file));
       staged.claimCount++;
-      staged.lastRequestNanos = ticker.read();
+      staged.idlePassCount = 0;
     }
     return true;
   }
@@ -183,20 +191,17 @@ public final class StagingArea {
   void deleteExpiredFiles() {
     List<StagedFile> expiredFiles;
     synchronized (this) {
-      expiredFiles = files.values().stream().filter(this::isExpired).toList();
+      files.values().forEach(staged -> staged.idlePassCount++);
+      expiredFiles = files.values().stream().filter(StagingArea::isExpired).toList();
       files.values().removeAll(expiredFiles);
     }
     expiredFiles.forEach(staged -> deletePath(staged.path));
   }
 
-  private boolean isExpired(StagedFile staged) {
+  private static boolean isExpired(StagedFile staged) {
     return !staged.isHeld
         && (staged.download == null || staged.download.isDone())
-        && isIdleFor(staged, IDLE_LIFETIME);
-  }
-
-  private boolean isIdleFor(StagedFile staged, Duration duration) {
-    return ticker.read() - staged.lastRequestNanos >= duration.toNanos();
+        && staged.idlePassCount > MAX_IDLE_PASSES;
   }
 
   private void deleteIfUnused(FileIdentity file, Consumer<StagedFile> update) {
@@ -240,7 +245,7 @@ public final class StagingArea {
   }
 
   private synchronized FileLocation getCurrentSource(StagedFile staged) {
-    if (isIdleFor(staged, DOWNLOAD_IDLE_TIMEOUT)) {
+    if (ticker.read() - staged.lastRequestNanos >= DOWNLOAD_IDLE_TIMEOUT.toNanos()) {
       throw new UnavailableException("nobody waits for file " + staged.source.getFile().getName());
     }
     return staged.source;

@@ -107,24 +107,24 @@ class StagingAreaTest {
     area.deleteExpiredFiles();
     assertThat(area.findFile(FILE)).isPresent();
 
-    advanceTime(StagingArea.IDLE_LIFETIME);
-    area.deleteExpiredFiles();
+    for (int pass = 0; pass < StagingArea.MAX_IDLE_PASSES; pass++) {
+      area.deleteExpiredFiles();
+    }
 
     assertThat(MoreFiles.listFiles(directory.resolve("staged")))
         .containsExactly(area.findFile(held).orElseThrow());
   }
 
-  /** Expected to fail: a claim does not keep a file through a long pause. */
   @Test
-  void knownIssueLinksAClaimedFileAfterAPause() {
+  void linksAClaimedFileAfterAPause() throws IOException {
     assertThat(tryDownload("intact")).isTrue();
     assertThat(area.tryClaimFiles(List.of(FILE))).isTrue();
 
-    advanceTime(StagingArea.IDLE_LIFETIME);
+    advanceTime(Duration.ofHours(1));
     area.deleteExpiredFiles();
 
-    assertThatThrownBy(() -> area.linkFile(FILE, directory.resolve("link")))
-        .hasMessageContaining("has expired");
+    area.linkFile(FILE, directory.resolve("link"));
+    assertThat(directory.resolve("link")).hasBinaryContent(CONTENTS);
   }
 
   private boolean tryDownload(String node) {
