@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
@@ -31,12 +32,17 @@ import io.tidemark.runtime.rpc.Role;
 import io.tidemark.storage.ObjectStores;
 import java.io.Closeable;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -187,13 +193,13 @@ public final class BackupAgent implements AutoCloseable {
         new TaskBufferShare(environment, () -> liveTaskCount));
   }
 
+  /** A task has stalled only if all its destinations have, so one's fault moves no group. */
   private Map<String, Duration> getUploadAges() {
-    // An ended incarnation and its successor briefly have the same name.
     return agents.values().stream()
         .collect(toMap(TaskAgent::getTaskName, TaskAgent::getUploadAge, Comparators::min));
   }
 
-  /** Returns the error of each task for which this node cannot upload, by task name. */
+  /** Returns the error of each task for which this node can upload to no destination, by name. */
   private Map<String, String> probeStorage() {
     Map<String, String> errors = new HashMap<>();
     Deadline deadline = Deadlines.createDeadline(PROBE_TIMEOUT);
@@ -211,9 +217,33 @@ public final class BackupAgent implements AutoCloseable {
     return errors;
   }
 
-  private synchronized Map<String, Future<?>> startStorageProbes() {
-    return agents.values().stream()
-        .collect(toMap(TaskAgent::getTaskName, TaskAgent::startStorageProbe));
+  private Map<String, Future<?>> startStorageProbes() {
+    Map<String, Future<?>> probes = new HashMap<>();
+    Multimaps.index(agents.values(), TaskAgent::getTaskName)
+        .asMap()
+        .forEach(
+            (task, destinations) -> {
+              var probe = new FutureTask<>(() -> probeAnyDestination(destinations));
+              Thread.startVirtualThread(probe);
+              probes.put(task, probe);
+            });
+    return probes;
+  }
+
+  /** Returns when the first probe succeeds, so that a destination that hangs does not delay it. */
+  private static Object probeAnyDestination(Collection<TaskAgent> destinations)
+      throws InterruptedException {
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      return executor.invokeAny(
+          destinations.stream()
+              .map(agent -> Executors.callable(agent::probeStorage, agent))
+              .toList());
+    } catch (ExecutionException e) {
+      throw new UnavailableException(String.valueOf(requireNonNull(e.getCause()).getMessage()), e);
+    } finally {
+      executor.shutdownNow();
+    }
   }
 
   private TaskAgent getTaskAgent(IncarnationId incarnation) {

@@ -39,8 +39,12 @@ final class ForwardedTasks {
         .sorted(Comparator.comparingLong(TaskRecord::intentVersion))
         .forEach(
             forwarded -> {
-              // A name has one live incarnation, so an earlier one has ended.
-              tasks.removeIf(task -> task.getName().equals(forwarded.getName()));
+              // A name has one live task, so an earlier one has ended.
+              tasks.removeIf(
+                  task ->
+                      task.getIncarnation().equals(forwarded.getIncarnation())
+                          || (task.getName().equals(forwarded.getName())
+                              && !task.spec().getTaskId().equals(forwarded.spec().getTaskId())));
               tasks.add(forwarded);
             });
     return tasks.stream().filter(TaskRecord::isLive).toList();

@@ -117,9 +117,9 @@ final class TaskAgent implements AutoCloseable {
     return Duration.ofMillis(uploader.describeUploads().getPendingUploadMillis());
   }
 
-  /** Starts a test of this node's access to the task's storage and keyset. */
-  Future<?> startStorageProbe() {
-    return callExecutor.submit(uploader::probeDestination);
+  /** Tests this node's access to the incarnation's storage and keyset. */
+  void probeStorage() {
+    uploader.probeDestination();
   }
 
   void serveSubscription(ServerCallStreamObserver<AgentUpdate> call) {

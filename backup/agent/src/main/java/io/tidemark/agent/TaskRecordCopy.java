@@ -8,6 +8,7 @@ import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.metadata.zookeeper.LocalCopy;
 import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
@@ -70,11 +71,11 @@ public final class TaskRecordCopy {
       recoverRemoval(task);
       state
           .findTask(task.getName())
-          .filter(other -> !other.getIncarnation().equals(task.getIncarnation()))
+          .filter(other -> !other.spec().getTaskId().equals(task.spec().getTaskId()))
           .ifPresent(this::recoverRemoval);
     }
     waitingTasks.stream()
-        .filter(task -> state.findTask(task.getName()).isEmpty())
+        .filter(task -> new TaskDestinations(state).isNameAvailable(task.spec()))
         .filter(
             task ->
                 findStoredState(task)

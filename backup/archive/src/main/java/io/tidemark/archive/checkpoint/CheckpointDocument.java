@@ -53,6 +53,8 @@ record CheckpointDocument(
         @Nullable EndCause endedBy,
     @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable Successor successor,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<Destination> destinations,
     @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable Boolean synchronousMirror) {
 
@@ -139,6 +141,7 @@ record CheckpointDocument(
         task.isRebuilt(),
         checkpoint.lifecycle().endCause().orElse(null),
         checkpoint.lifecycle().successor().orElse(null),
+        task.destinations(),
         isSynchronousMirror ? true : null);
   }
 
@@ -164,7 +167,8 @@ record CheckpointDocument(
             encrypted,
             Optional.ofNullable(parent).map(ParentEntry::toLink),
             // Release 0.6.0 stores only the placeholder.
-            rebuilt != null ? rebuilt : clusterId.equals(TaskDescriptor.REBUILT_CLUSTER_ID));
+            rebuilt != null ? rebuilt : clusterId.equals(TaskDescriptor.REBUILT_CLUSTER_ID),
+            destinations);
     var lifecycle =
         new Lifecycle(
             state,

@@ -159,4 +159,12 @@ public final class CheckpointTransitions {
     }
     return current.withTask(current.task().withRetention(retention));
   }
+
+  /** Sets the list of the task's destinations. That of a removed incarnation is final. */
+  public static Checkpoint changeDestinations(Checkpoint current, List<Destination> destinations) {
+    TaskDescriptor task = current.task().withDestinations(destinations);
+    return current.getState() == CheckpointState.REMOVED || task.equals(current.task())
+        ? current
+        : current.withTask(task);
+  }
 }

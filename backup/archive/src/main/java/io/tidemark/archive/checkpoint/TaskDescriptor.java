@@ -4,6 +4,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,6 +17,7 @@ import java.util.Optional;
  *     is then only a lower bound.
  * @param isRebuilt whether a repair has derived these settings from the data. The cluster and the
  *     retention are then unknown, and {@code startTs} may be later than the task's.
+ * @param destinations all destinations of the task in order, or none if this is the only one
  */
 public record TaskDescriptor(
     TaskName name,
@@ -25,9 +27,14 @@ public record TaskDescriptor(
     Optional<Duration> retention,
     boolean encrypted,
     Optional<ParentLink> parent,
-    boolean isRebuilt) {
+    boolean isRebuilt,
+    List<Destination> destinations) {
   /** What the required field {@code cluster_id} holds after a rebuild. */
   static final String REBUILT_CLUSTER_ID = "unknown";
+
+  public TaskDescriptor {
+    destinations = destinations.size() > 1 ? List.copyOf(destinations) : List.of();
+  }
 
   public TaskDescriptor(
       TaskName name,
@@ -45,7 +52,8 @@ public record TaskDescriptor(
         retention,
         encrypted,
         parent,
-        /* isRebuilt= */ false);
+        /* isRebuilt= */ false,
+        List.of());
   }
 
   /** Describes an incarnation that takes its own base snapshot. */
@@ -69,16 +77,46 @@ public record TaskDescriptor(
         Optional.empty(),
         encrypted,
         parent,
-        /* isRebuilt= */ true);
+        /* isRebuilt= */ true,
+        List.of());
   }
 
   TaskDescriptor withStartTs(long newStartTs) {
     return new TaskDescriptor(
-        name, incarnation, clusterId, newStartTs, retention, encrypted, parent, isRebuilt);
+        name,
+        incarnation,
+        clusterId,
+        newStartTs,
+        retention,
+        encrypted,
+        parent,
+        isRebuilt,
+        destinations);
   }
 
   public TaskDescriptor withRetention(Optional<Duration> newRetention) {
     return new TaskDescriptor(
-        name, incarnation, clusterId, startTs, newRetention, encrypted, parent, isRebuilt);
+        name,
+        incarnation,
+        clusterId,
+        startTs,
+        newRetention,
+        encrypted,
+        parent,
+        isRebuilt,
+        destinations);
+  }
+
+  public TaskDescriptor withDestinations(List<Destination> newDestinations) {
+    return new TaskDescriptor(
+        name,
+        incarnation,
+        clusterId,
+        startTs,
+        retention,
+        encrypted,
+        parent,
+        isRebuilt,
+        newDestinations);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.admin;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.IncarnationId;
@@ -8,6 +10,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.AddDestinationRequest;
 import io.tidemark.api.proto.ChangeTaskRequest;
 import io.tidemark.api.proto.ChangeTaskResponse;
 import io.tidemark.api.proto.StartTaskRequest;
@@ -27,10 +30,13 @@ import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.statemachine.TaskLifecycles;
 import io.tidemark.coordinator.status.TaskLookup;
 import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -51,15 +57,46 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
     RpcErrors.sendResponse(
         observer,
         () -> {
+          List<String> warnings = new ArrayList<>();
           var audit = new CommandAudit("task start", request.getName(), request.getIncarnation());
-          var reference = TaskReference.newBuilder();
-          TaskRecord task =
-              audit.runRequest(() -> starter.startTask(request, reference::setStorageWarning));
-          audit.recordAcknowledgement(
-              context.storages().getStorage(task.spec()),
-              "started at " + Timestamps.format(task.spec().startTs()));
-          return reference.mergeFrom(TaskLookup.createReference(task)).build();
+          return acknowledgeStart(
+              audit, audit.runRequest(() -> starter.startTask(request, warnings::add)), warnings);
         });
+  }
+
+  @Override
+  public void addDestination(
+      AddDestinationRequest request, StreamObserver<TaskReference> observer) {
+    RpcErrors.sendResponse(
+        observer,
+        () -> {
+          List<String> warnings = new ArrayList<>();
+          var audit =
+              new CommandAudit(
+                  "task update",
+                  request.getTask().getName(),
+                  request.getDestination().getIncarnation());
+          return acknowledgeStart(
+              audit,
+              audit.runRequest(() -> starter.addDestination(request, warnings::add)),
+              warnings);
+        });
+  }
+
+  private TaskReference acknowledgeStart(
+      CommandAudit audit, List<TaskRecord> started, List<String> warnings) {
+    for (TaskRecord task : started) {
+      audit.recordAcknowledgement(
+          context.storages().getStorage(task.spec()),
+          "started at " + Timestamps.format(task.spec().startTs()));
+    }
+    List<TaskReference> references = Lists.transform(started, TaskLookup::createReference);
+    TaskReference.Builder reference =
+        references.getFirst().toBuilder().addAllOtherDestinations(Iterables.skip(references, 1));
+    if (!warnings.isEmpty()) {
+      reference.setStorageWarning(String.join("; ", warnings));
+    }
+    return reference.build();
   }
 
   @Override
@@ -168,7 +205,7 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
         switch (request.getAction()) {
           case PAUSE -> TaskIntent.PAUSE;
           case RESUME -> TaskIntent.RUN;
-          case REMOVE, FORCE_REMOVE -> TaskIntent.REMOVE;
+          case REMOVE, FORCE_REMOVE, REMOVE_STORAGE -> TaskIntent.REMOVE;
           case ACTION_UNSPECIFIED, UNRECOGNIZED ->
               throw new InvalidInputException("unknown action: " + request.getActionValue());
         };
@@ -176,8 +213,16 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
     if (intent == TaskIntent.REMOVE) {
       context.getRegistry().removeWaitingTask(incarnation);
     }
+    List<TaskDestinations.Target> targets = TaskLookup.listTargets(request.getTask());
     RegistryState registry =
-        context.getRegistry().setIntent(incarnation, intent, request.getTask().getIntentVersion());
+        context
+            .getRegistry()
+            .updateDestinations(
+                destinations ->
+                    request.getAction() == ChangeTaskRequest.Action.REMOVE_STORAGE
+                        ? destinations.removeDestination(targets.getFirst())
+                        : destinations.setIntent(
+                            targets, intent, !request.getTask().getIsSelected()));
     if (request.getAction() == ChangeTaskRequest.Action.FORCE_REMOVE) {
       registry = context.getRegistry().finishRemoval(incarnation);
     }

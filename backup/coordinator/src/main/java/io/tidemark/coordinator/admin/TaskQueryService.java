@@ -62,9 +62,12 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
         observer,
         () -> {
           RegistryState registry = context.getRegistry().readState();
-          return TaskLookup.createReference(
+          TaskRecord task =
               findWaitingTask(registry, request)
-                  .orElseGet(() -> TaskLookup.resolveRequest(registry, request)));
+                  .orElseGet(() -> TaskLookup.resolveRequest(registry, request));
+          return request.hasIncarnation()
+              ? TaskLookup.createReference(task).toBuilder().setIsSelected(true).build()
+              : TaskLookup.createTaskReference(registry, task);
         });
   }
 

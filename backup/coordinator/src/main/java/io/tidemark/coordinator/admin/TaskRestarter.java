@@ -8,10 +8,11 @@ import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.registry.task.GapRecords;
 import io.tidemark.registry.task.HistoryGap;
+import io.tidemark.registry.task.TaskDestinations;
+import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskSpec;
 import java.time.Duration;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,17 +59,7 @@ public final class TaskRestarter {
             checkpoint
                 .findCheckpointTs()
                 .orElseGet(() -> gaps.readGap(old).map(HistoryGap::afterTs).orElse(old.startTs())));
-    var spec =
-        new TaskSpec(
-            old.name(),
-            new IncarnationId(UUID.randomUUID().toString()),
-            old.storageUrl(),
-            startTs,
-            old.ranges(),
-            old.flushInterval(),
-            old.retention(),
-            old.keysetPath(),
-            old.idleFlushInterval());
+    TaskSpec spec = createSuccessor(old, startTs);
     starter.replaceTask(failed.getIncarnation(), spec, () -> gaps.recordGap(spec, gap));
     String outcome =
         "replaces incarnation %s; no time from %s to the new base snapshot is restorable"
@@ -80,5 +71,27 @@ public final class TaskRestarter {
         .getStorage(spec)
         .openAuditLog()
         .recordCommand(context.name(), "task start", outcome);
+  }
+
+  private TaskSpec createSuccessor(TaskSpec old, long startTs) {
+    IncarnationId incarnation = IncarnationId.generate();
+    var destinations =
+        new TaskDestinations(
+            context.getRegistry().readState().setIntent(old.incarnation(), TaskIntent.REMOVE));
+    return destinations.listCurrent(old).isEmpty()
+        ? new TaskSpec(
+            old.name(),
+            incarnation,
+            old.storageUrl(),
+            startTs,
+            old.ranges(),
+            old.flushInterval(),
+            old.retention(),
+            old.keysetPath(),
+            old.idleFlushInterval())
+        : destinations
+            .getTemplate(old)
+            .spec()
+            .createDestination(incarnation, old.storageUrl(), startTs);
   }
 }

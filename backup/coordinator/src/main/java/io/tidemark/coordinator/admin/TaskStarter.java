@@ -3,11 +3,14 @@ package io.tidemark.coordinator.admin;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.AddDestinationRequest;
 import io.tidemark.api.proto.StartTaskRequest;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
@@ -21,73 +24,164 @@ import io.tidemark.archive.keys.PlaintextGuard;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.heap.HeapMonitor;
+import io.tidemark.coordinator.status.TaskLookup;
 import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ConditionalWriteProbe;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Validates a new task, creates its checkpoint object, and only then registers it. */
 record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
   /** Below every real epoch, so that this claim cannot depose an owner. */
   private static final long UNELECTED_EPOCH = 0;
 
-  /** Starts the task. Repeating a request returns the registration that it made. */
-  TaskRecord startTask(StartTaskRequest request, Consumer<String> warningListener) {
+  /**
+   * Starts the task, and returns its destinations. Repeating a request returns the registration
+   * that it made.
+   */
+  List<TaskRecord> startTask(StartTaskRequest request, Consumer<String> warningListener) {
     RegistryState registry = context.getRegistry().readState();
     Optional<TaskRecord> registered =
         registry.findTask(new IncarnationId(request.getIncarnation()));
     if (registered.isPresent()) {
-      return registered.get();
+      return new TaskDestinations(registry).listRegistered(registered.get().spec());
     }
-    TaskSpec spec = createSpec(request, chooseStartTs(request));
-    heapMonitor.sampleRegions();
-    // A dry run, so that a refused request leaves nothing in storage.
-    heapMonitor.checkTasks(registry.registerTask(spec));
-    long observedVersion =
+    return registerDestinations(
+        registry,
+        chooseStartTs(request),
+        startTs -> createSpecs(request, startTs),
         request.hasObservedRegistryVersion()
             ? request.getObservedRegistryVersion()
-            : registry.version();
-    context.getRegistry().checkNoLaterRemoval(registry, spec, observedVersion);
-    TaskStorage storage = context.storages().getStorage(spec);
-    Optional<Keyset> keyset = storage.loadEncryption().findKeyset();
-    keyset.ifPresent(found -> new KeysetCheck(context).checkPrimaryKey(found, spec.incarnation()));
-    probeStorage(storage).ifPresent(warningListener);
-    if (keyset.isEmpty()) {
-      new PlaintextGuard(storage.store())
-          .checkNoEncryptedIncarnation(
-              spec.name(), "pass --encryption-keyset, or choose another task name or --storage");
+            : registry.version(),
+        warningListener);
+  }
+
+  /** As {@link #startTask}, for one more destination of a task. It returns only that one. */
+  List<TaskRecord> addDestination(AddDestinationRequest request, Consumer<String> warningListener) {
+    RegistryState registry = context.getRegistry().readState();
+    var incarnation = new IncarnationId(request.getDestination().getIncarnation());
+    Optional<TaskRecord> registered = registry.findTask(incarnation);
+    if (registered.isPresent()) {
+      return List.of(registered.get());
     }
-    CheckpointStore checkpointStore = storage.openCheckpointStore();
-    Checkpoint checkpoint = createObjects(storage, keyset);
-    if (checkpoint.getState() == CheckpointState.REMOVED) {
-      throw new InvalidInputException(
-          "incarnation %s has been removed".formatted(spec.incarnation()));
+    TaskSpec template =
+        TaskLookup.listTargets(request.getTask()).stream()
+            .flatMap(target -> registry.findTask(target.incarnation()).stream())
+            .findFirst()
+            .map(member -> new TaskDestinations(registry).getTemplate(member.spec()).spec())
+            .orElseThrow(
+                () ->
+                    new InvalidInputException(
+                        "task '%s' has been removed".formatted(request.getTask().getName())));
+    return registerDestinations(
+        registry,
+        context.sourceStore().chooseStartTimestamp(),
+        startTs ->
+            List.of(
+                template.createDestination(
+                    incarnation, request.getDestination().getStorageUrl(), startTs)),
+        request.getObservedRegistryVersion(),
+        warningListener);
+  }
+
+  private List<TaskRecord> registerDestinations(
+      RegistryState registry,
+      long startTs,
+      LongFunction<List<TaskSpec>> specFactory,
+      long observedVersion,
+      Consumer<String> warningListener) {
+    List<TaskSpec> specs = specFactory.apply(startTs);
+    TaskSpec first = specs.getFirst();
+    if (specs.getLast().joinedTaskId() != null) {
+      context
+          .metadata()
+          .getClusterVersion()
+          .requireVersion(ProtocolVersion.V4, "a task with several destinations");
     }
+    heapMonitor.sampleRegions();
+    // A dry run, so that a refused request leaves nothing in storage.
+    RegistryState planned = registry.registerTasks(specs);
+    heapMonitor.checkTasks(planned);
+    context.getRegistry().checkNoLaterRemoval(registry, first, observedVersion);
+    Optional<Keyset> keyset = context.storages().getStorage(first).loadEncryption().findKeyset();
+    keyset.ifPresent(found -> new KeysetCheck(context).checkPrimaryKey(found, first.incarnation()));
+    for (TaskSpec spec : specs) {
+      TaskStorage storage = context.storages().getStorage(spec);
+      probeStorage(storage).ifPresent(warningListener);
+      if (keyset.isEmpty()) {
+        new PlaintextGuard(storage.store())
+            .checkNoEncryptedIncarnation(
+                spec.name(), "pass --encryption-keyset, or choose another task name or --storage");
+      }
+    }
+    Map<TaskStorage, TaskDescriptor> created = new LinkedHashMap<>();
     try {
-      // An earlier attempt may have created the object, with an earlier default start time.
-      return context
-          .getRegistry()
-          .registerTask(
-              createSpec(request, checkpoint.task().startTs()),
-              observedVersion,
-              heapMonitor::checkTasks)
-          .findTask(spec.incarnation())
-          .orElseThrow();
+      long storedStartTs = startTs;
+      for (int index = 0; index < specs.size(); index++) {
+        TaskStorage storage =
+            context.storages().getStorage(specFactory.apply(storedStartTs).get(index));
+        checkOwnLocation(storage, planned);
+        Checkpoint checkpoint = createObjects(storage, keyset, planned);
+        if (checkpoint.getState() == CheckpointState.REMOVED) {
+          throw new InvalidInputException(
+              "incarnation %s has been removed".formatted(checkpoint.getIncarnation()));
+        }
+        created.put(storage, checkpoint.task());
+        // An earlier attempt may have created the object, with an earlier default start time.
+        storedStartTs = checkpoint.task().startTs();
+      }
+      RegistryState next =
+          context
+              .getRegistry()
+              .registerTask(
+                  specFactory.apply(storedStartTs), observedVersion, heapMonitor::checkTasks);
+      return specs.stream().map(spec -> next.findTask(spec.incarnation()).orElseThrow()).toList();
     } catch (InvalidInputException e) {
-      abandonCheckpoint(checkpointStore, checkpoint.task());
+      created.forEach((storage, task) -> abandonCheckpoint(storage.openCheckpointStore(), task));
       throw e;
     }
+  }
+
+  /**
+   * Refuses a second URL for the location of an earlier destination, which would protect nothing.
+   */
+  private static void checkOwnLocation(TaskStorage storage, RegistryState planned) {
+    TaskSpec spec = storage.spec();
+    new TaskDestinations(planned)
+        .listCurrent(spec).stream()
+            .map(TaskRecord::spec)
+            .takeWhile(other -> !other.incarnation().equals(spec.incarnation()))
+            .filter(
+                other ->
+                    storage
+                        .store()
+                        .containsObject(
+                            new BackupLayout(other.name(), other.incarnation())
+                                .getCheckpointName()))
+            .findFirst()
+            .ifPresent(
+                other -> {
+                  throw new InvalidInputException(
+                      "%s holds the backup of destination %s, or a copy of it; give each destination its own storage"
+                          .formatted(spec.storageUrl(), other.storageUrl()));
+                });
   }
 
   /** Starts {@code spec} in the place of a failed incarnation, after {@code beforeRegistration}. */
   void replaceTask(IncarnationId failed, TaskSpec spec, Runnable beforeRegistration) {
     // A dry run, so that a refused attempt leaves nothing in storage.
-    var _ = context.getRegistry().readState().replaceTask(failed, spec);
+    RegistryState planned = context.getRegistry().readState().replaceTask(failed, spec);
     TaskStorage storage = context.storages().getStorage(spec);
-    Checkpoint checkpoint = createObjects(storage, storage.loadEncryption().findKeyset());
+    Checkpoint checkpoint = createObjects(storage, storage.loadEncryption().findKeyset(), planned);
     try {
       beforeRegistration.run();
       context.getRegistry().replaceTask(failed, spec);
@@ -97,7 +191,8 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
     }
   }
 
-  private Checkpoint createObjects(TaskStorage storage, Optional<Keyset> keyset) {
+  private Checkpoint createObjects(
+      TaskStorage storage, Optional<Keyset> keyset, RegistryState planned) {
     TaskSpec spec = storage.spec();
     keyset.ifPresent(new KeyRecordStore(storage.store(), storage.getLayout())::createRecord);
 
@@ -105,12 +200,13 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
         .openCheckpointStore()
         .createCheckpoint(
             new TaskDescriptor(
-                spec.name(),
-                spec.incarnation(),
-                context.metadata().getClusterId(),
-                spec.startTs(),
-                Optional.ofNullable(spec.retention()),
-                keyset.isPresent()));
+                    spec.name(),
+                    spec.incarnation(),
+                    context.metadata().getClusterId(),
+                    spec.startTs(),
+                    Optional.ofNullable(spec.retention()),
+                    keyset.isPresent())
+                .withDestinations(storage.listDestinations(planned)));
   }
 
   /**
@@ -143,6 +239,20 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
               .formatted(Timestamps.format(request.getStartTs()), Timestamps.format(nowTs)));
     }
     return request.getStartTs();
+  }
+
+  private List<TaskSpec> createSpecs(StartTaskRequest request, long startTs) {
+    TaskSpec first = createSpec(request, startTs);
+    return Stream.concat(
+            Stream.of(first),
+            request.getOtherDestinationsList().stream()
+                .map(
+                    other ->
+                        first.createDestination(
+                            new IncarnationId(other.getIncarnation()),
+                            other.getStorageUrl(),
+                            startTs)))
+        .toList();
   }
 
   private TaskSpec createSpec(StartTaskRequest request, long startTs) {

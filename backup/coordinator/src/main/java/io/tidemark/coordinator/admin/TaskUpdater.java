@@ -10,6 +10,7 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.coordinator.status.TaskLookup;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
@@ -29,23 +30,21 @@ record TaskUpdater(CoordinatorContext context) {
     // Maintenance takes the retention from storage, so an outdated registry cannot shorten it.
     TaskStorage storage = context.storages().getStorage(spec);
 
-    Optional<Duration> retention =
-        storage
-            .openCheckpointStore()
-            .updateCheckpoint(
-                current ->
-                    request.hasRetentionMillis()
-                        // Repeated after each read, so that a later command either refuses this
-                        // write or changes the ETag on which it is conditional.
-                        ? CheckpointTransitions.changeRetention(
-                            current,
-                            Optional.ofNullable(updateRegistry(incarnation, request).retention()))
-                        : current)
-            .task()
-            .retention();
+    Checkpoint checkpoint = storage.recordDestinations(context.getRegistry()::readState);
     if (request.hasRetentionMillis()) {
+      checkpoint =
+          storage
+              .openCheckpointStore()
+              .updateCheckpoint(
+                  current ->
+                      // Repeated after each read, so that a later command either refuses this
+                      // write or changes the ETag on which it is conditional.
+                      CheckpointTransitions.changeRetention(
+                          current,
+                          Optional.ofNullable(updateRegistry(incarnation, request).retention())));
       storage.recordRetention();
     }
+    Optional<Duration> retention = checkpoint.task().retention();
     audit.recordAcknowledgement(
         storage,
         "retention %s, flush interval %s"
@@ -101,8 +100,10 @@ record TaskUpdater(CoordinatorContext context) {
   private TaskSpec updateRegistry(IncarnationId incarnation, UpdateTaskRequest request) {
     return context
         .getRegistry()
-        .updateSpec(
-            incarnation, old -> applyRequest(old, request), request.getTask().getIntentVersion())
+        .updateDestinations(
+            destinations ->
+                destinations.updateSpecs(
+                    TaskLookup.listTargets(request.getTask()), old -> applyRequest(old, request)))
         .findTask(incarnation)
         .orElseThrow()
         .spec();

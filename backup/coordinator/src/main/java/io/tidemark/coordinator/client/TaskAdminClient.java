@@ -4,6 +4,8 @@ import static io.tidemark.runtime.concurrent.Deadlines.createDeadline;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -15,6 +17,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.AddDestinationRequest;
 import io.tidemark.api.proto.ChangeTaskRequest;
 import io.tidemark.api.proto.ChangeTaskRequest.Action;
 import io.tidemark.api.proto.ChangeTaskResponse;
@@ -44,12 +47,16 @@ import io.tidemark.storage.ObjectStores;
 import io.tidemark.storage.S3Settings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,21 +101,78 @@ public final class TaskAdminClient implements AutoCloseable {
     return new TaskAdminClient(config, s3Settings);
   }
 
-  /** Registers a new incarnation. Nothing is restorable until its base snapshot completes. */
+  /**
+   * Registers a new incarnation for each destination. Nothing is restorable until its base snapshot
+   * completes.
+   */
   @CanIgnoreReturnValue
   public TaskReference startTask(TaskOptions options, Duration timeout) {
     StartTaskRequest.Builder request = options.toRequest(IncarnationId.generate()).toBuilder();
     Deadline deadline = createDeadline(timeout);
-    CheckCoordinatorResponse observed =
-        retryUntil(
-            deadline,
-            () -> coordinators.queryAny(stub -> stub.checkCoordinator(Empty.getDefaultInstance())));
+    CheckCoordinatorResponse observed = checkCoordinator(deadline);
     if (observed.hasRegistryVersion()) {
       request.setObservedRegistryVersion(observed.getRegistryVersion());
     }
     return retryUntil(
         deadline,
         () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).startTask(request.build()));
+  }
+
+  private CheckCoordinatorResponse checkCoordinator(Deadline deadline) {
+    return retryUntil(
+        deadline,
+        () -> coordinators.queryAny(stub -> stub.checkCoordinator(Empty.getDefaultInstance())));
+  }
+
+  /**
+   * Adds a destination, which takes its own base snapshot. The other destinations list it once the
+   * owner or {@link #updateTask} has written their checkpoints.
+   */
+  @CanIgnoreReturnValue
+  public TaskReference addDestination(TaskName name, String storageUrl, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    var request =
+        AddDestinationRequest.newBuilder()
+            .setDestination(TaskOptions.createDestination(storageUrl))
+            .setObservedRegistryVersion(checkCoordinator(deadline).getRegistryVersion())
+            .setTask(resolveTask(name, deadline))
+            .build();
+    return retryUntil(
+        deadline, () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).addDestination(request));
+  }
+
+  /** As {@link #removeTask}, for one destination of a task that has another. */
+  @CanIgnoreReturnValue
+  public ChangeTaskResponse removeDestination(TaskName name, String storageUrl, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    List<TaskReference> destinations =
+        DestinationCalls.forAll(resolveTask(name, deadline)).destinations();
+    // An unfinished removal comes first, so that a repeated command never removes its replacement.
+    TaskReference removed =
+        destinations.stream()
+            .filter(destination -> destination.getStorageUrl().equals(storageUrl))
+            .max(Comparator.comparing(TaskReference::getIsRemoving))
+            .orElseThrow(
+                () ->
+                    new InvalidInputException(
+                        "task '%s' has no destination %s; it has %s"
+                            .formatted(
+                                name,
+                                storageUrl,
+                                String.join(
+                                    ", ",
+                                    Lists.transform(destinations, TaskReference::getStorageUrl)))));
+    try {
+      return sendRemoval(
+          removed.toBuilder().clearOtherDestinations().setIsSelected(true).build(),
+          Action.REMOVE_STORAGE,
+          deadline);
+    } catch (UnavailableException e) {
+      throw new UnavailableException(
+          "destination %s: %s. If that storage is permanently gone, run 'tidemark task remove %s --incarnation %s --force'"
+              .formatted(storageUrl, e.getMessage(), name, removed.getIncarnation()),
+          e);
+    }
   }
 
   /**
@@ -141,15 +205,20 @@ public final class TaskAdminClient implements AutoCloseable {
    */
   public void checkRetention(TaskName name, Duration retention, Duration timeout) {
     Deadline deadline = createDeadline(timeout);
-    UpdateTaskRequest request =
+    var _ =
+        DestinationCalls.forLive(resolveTask(name, deadline))
+            .callAll(task -> checkRetention(task, retention, deadline));
+  }
+
+  private Empty checkRetention(TaskReference task, Duration retention, Deadline deadline) {
+    var request =
         UpdateTaskRequest.newBuilder()
-            .setTask(resolveTask(name, deadline))
+            .setTask(task)
             .setRetentionMillis(retention.toMillis())
             .build();
     try {
-      var _ =
-          retryUntil(
-              deadline, () -> createAdminStub(deadline, ATTEMPT_TIMEOUT).checkRetention(request));
+      return retryUntil(
+          deadline, () -> createAdminStub(deadline, ATTEMPT_TIMEOUT).checkRetention(request));
     } catch (TidemarkException e) {
       if (Status.fromThrowable(e).getCode() != Status.Code.UNIMPLEMENTED) {
         throw e;
@@ -168,11 +237,19 @@ public final class TaskAdminClient implements AutoCloseable {
       Optional<Duration> flushInterval,
       Duration timeout) {
     Deadline deadline = createDeadline(timeout);
-    var request = UpdateTaskRequest.newBuilder().setTask(resolveTask(name, deadline));
+    var request = UpdateTaskRequest.newBuilder();
     retention.map(Duration::toMillis).ifPresent(request::setRetentionMillis);
     flushInterval.map(Duration::toMillis).ifPresent(request::setFlushIntervalMillis);
-    return retryUntil(
-        deadline, () -> createAdminStub(deadline, ATTEMPT_TIMEOUT).updateTask(request.build()));
+    UpdateTaskRequest settings = request.build();
+    return DestinationCalls.forLive(resolveTask(name, deadline))
+        .callAll(
+            task ->
+                retryUntil(
+                    deadline,
+                    () ->
+                        createAdminStub(deadline, ATTEMPT_TIMEOUT)
+                            .updateTask(settings.toBuilder().setTask(task).build())))
+        .getFirst();
   }
 
   /** Stops publishing and uploading. The store retains the task's backlog. */
@@ -234,30 +311,55 @@ public final class TaskAdminClient implements AutoCloseable {
   }
 
   /**
-   * Requests a flush, and waits until the stored checkpoint reaches {@code untilTs}.
+   * Requests a flush, and waits until the stored checkpoint of every destination reaches {@code
+   * untilTs}.
    *
    * @param untilTs empty for the cluster's current time
-   * @return the stored checkpoint
+   * @return the lowest stored checkpoint
    */
   @CanIgnoreReturnValue
   public long waitForCheckpoint(TaskName name, OptionalLong untilTs, Duration timeout) {
     Deadline deadline = createDeadline(timeout);
-    var request = PollCheckpointRequest.newBuilder().setTask(resolveTask(name, deadline));
+    return Collections.min(
+        DestinationCalls.forCurrent(resolveTask(name, deadline))
+            .callAll(task -> waitForDestination(task, untilTs, deadline)));
+  }
+
+  /** As {@link #waitForCheckpoint}, until the first destination reaches {@code untilTs}. */
+  public PollResult waitForAnyCheckpoint(TaskName name, OptionalLong untilTs, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    return DestinationCalls.forCurrent(resolveTask(name, deadline))
+        .callAny(
+            task ->
+                new PollResult(task.getStorageUrl(), waitForDestination(task, untilTs, deadline)));
+  }
+
+  /** The destination that has reached a time, and its stored checkpoint. */
+  public record PollResult(String storageUrl, long checkpointTs) {}
+
+  private long waitForDestination(TaskReference task, OptionalLong untilTs, Deadline deadline) {
+    var name = new TaskName(task.getName());
+    var request = PollCheckpointRequest.newBuilder().setTask(task);
     untilTs.ifPresent(request::setUntilTs);
     try {
       return pollCheckpoint(name, request, deadline);
     } catch (UnavailableException e) {
-      throw new UnavailableException(e.getMessage() + describeFirstBlocker(name), e);
+      throw new UnavailableException(e.getMessage() + describeFirstBlocker(task), e);
     }
   }
 
   /**
    * Returns a clause for an error message, or an empty string if no coordinator knows a blocker.
    */
-  private String describeFirstBlocker(TaskName name) {
+  private String describeFirstBlocker(TaskReference task) {
     try {
-      return coordinators
-          .queryAny(stub -> stub.getTaskStatus(createNameRequest(name)))
+      TaskStatus status =
+          coordinators.queryAny(
+              stub -> stub.getTaskStatus(createNameRequest(new TaskName(task.getName()))));
+      return Iterables.find(
+              status.getDestinationsList(),
+              own -> own.getIncarnation().equals(task.getIncarnation()),
+              status)
           .getBlockersList()
           .stream()
           .findFirst()
@@ -303,7 +405,16 @@ public final class TaskAdminClient implements AutoCloseable {
 
   private ChangeTaskResponse changeTask(TaskName name, Action action, Duration timeout) {
     Deadline deadline = createDeadline(timeout);
-    return changeTask(resolveTask(name, deadline), action, deadline);
+    return changeTask(DestinationCalls.forLive(resolveTask(name, deadline)), action, deadline);
+  }
+
+  /** Returns the first destination's reference, with the lowest checkpoint if each has one. */
+  private ChangeTaskResponse changeTask(DestinationCalls calls, Action action, Deadline deadline) {
+    List<ChangeTaskResponse> responses = calls.callAll(task -> changeTask(task, action, deadline));
+    return Collections.min(responses, Comparator.comparingLong(ChangeTaskResponse::getCheckpointTs))
+        .toBuilder()
+        .setTask(responses.getFirst().getTask())
+        .build();
   }
 
   private ChangeTaskResponse changeTask(TaskReference task, Action action, Deadline deadline) {
@@ -318,18 +429,27 @@ public final class TaskAdminClient implements AutoCloseable {
    */
   private ChangeTaskResponse sendRemoval(TaskReference task, Action action, Deadline deadline) {
     try {
-      return changeTask(task, action, deadline);
+      return changeTask(DestinationCalls.forAll(task), action, deadline);
     } catch (InvalidInputException e) {
+      var name = new TaskName(task.getName());
       TaskReference current =
-          resolveRemoval(
-              new TaskName(task.getName()),
-              Optional.of(new IncarnationId(task.getIncarnation())),
-              deadline);
-      if (current.getIntentVersion() == task.getIntentVersion()) {
+          task.getIsSelected()
+              ? resolveRemoval(
+                  name, Optional.of(new IncarnationId(task.getIncarnation())), deadline)
+              : resolveTask(name, deadline);
+      Map<String, Long> boundVersions = listIntentVersions(task);
+      Map<String, Long> currentVersions = listIntentVersions(current);
+      if (currentVersions.equals(boundVersions)
+          || Collections.disjoint(currentVersions.keySet(), boundVersions.keySet())) {
         throw e;
       }
       return sendRemoval(current, action, deadline);
     }
+  }
+
+  private static Map<String, Long> listIntentVersions(TaskReference task) {
+    return DestinationCalls.forAll(task).destinations().stream()
+        .collect(Collectors.toMap(TaskReference::getIncarnation, TaskReference::getIntentVersion));
   }
 
   private TaskReference resolveRemoval(

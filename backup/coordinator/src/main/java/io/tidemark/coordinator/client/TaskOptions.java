@@ -35,6 +35,24 @@ public final class TaskOptions {
         .withRanges(KeyRanges.ALL);
   }
 
+  /** Adds a destination: a whole backup in other storage, with its own incarnation. */
+  public TaskOptions addDestination(String storageUrl) {
+    StorageUrl.checkNewUrl(storageUrl);
+    return new TaskOptions(
+        request.toBuilder()
+            .addOtherDestinations(
+                StartTaskRequest.Destination.newBuilder().setStorageUrl(storageUrl)));
+  }
+
+  /** Returns a destination with a new incarnation. */
+  static StartTaskRequest.Destination createDestination(String storageUrl) {
+    StorageUrl.checkNewUrl(storageUrl);
+    return StartTaskRequest.Destination.newBuilder()
+        .setIncarnation(IncarnationId.generate().value())
+        .setStorageUrl(storageUrl)
+        .build();
+  }
+
   /** Sets the time of the base snapshot, which must be within the store's retained history. */
   public TaskOptions withStartTs(long startTs) {
     return new TaskOptions(request.toBuilder().setStartTs(startTs));
@@ -64,6 +82,13 @@ public final class TaskOptions {
   }
 
   StartTaskRequest toRequest(IncarnationId incarnation) {
-    return request.toBuilder().setIncarnation(incarnation.value()).build();
+    return request.toBuilder()
+        .setIncarnation(incarnation.value())
+        .clearOtherDestinations()
+        .addAllOtherDestinations(
+            request.getOtherDestinationsList().stream()
+                .map(other -> createDestination(other.getStorageUrl()))
+                .toList())
+        .build();
   }
 }

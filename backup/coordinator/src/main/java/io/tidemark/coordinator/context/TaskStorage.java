@@ -7,6 +7,8 @@ import io.tidemark.archive.UploadProbe;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.Destination;
 import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
@@ -15,10 +17,15 @@ import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.archive.window.WindowContents;
+import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
+import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StorageAccessException;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +44,33 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
 
   public Checkpoint readCheckpoint() {
     return openCheckpointStore().readCheckpoint();
+  }
+
+  /** Returns the destinations that the checkpoint should list. */
+  public List<Destination> listDestinations(RegistryState registry) {
+    return new TaskDestinations(registry)
+        .listCurrent(spec).stream()
+            .map(task -> new Destination(task.getIncarnation().value(), task.spec().storageUrl()))
+            .toList();
+  }
+
+  /**
+   * Stores the list of destinations, unless this one is being removed. The registry is read after
+   * the checkpoint, so a write with an outdated list fails its condition once a later one has
+   * landed.
+   */
+  public Checkpoint recordDestinations(Supplier<RegistryState> registryReader) {
+    return openCheckpointStore()
+        .updateCheckpoint(
+            current -> {
+              RegistryState registry = registryReader.get();
+              return registry
+                      .findTask(spec.incarnation())
+                      .filter(task -> task.intent() != TaskIntent.REMOVE)
+                      .isPresent()
+                  ? CheckpointTransitions.changeDestinations(current, listDestinations(registry))
+                  : current;
+            });
   }
 
   /** Makes the stored removal survive a deletion of the checkpoint object. */

@@ -1,9 +1,8 @@
 package io.tidemark.coordinator.owner;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
@@ -18,7 +17,10 @@ import io.tidemark.registry.task.RegistryState;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -138,10 +140,27 @@ final class OwnerTerm implements AutoCloseable {
     Maps.filterValues(drivers, TaskDriver::hasUnconfirmedLifecycle)
         .keySet()
         .forEach(incarnation -> request.addUnconfirmedIncarnations(incarnation.value()));
-    watchdog.checkProgress(
-        term,
-        () -> drivers.values().stream().flatMap(TaskDriver::streamStalledChecks).collect(toSet()),
-        request.build());
+    watchdog.checkProgress(term, this::listStalledChecks, request.build());
+  }
+
+  /**
+   * A task has stalled only if each of its live destinations has, so that the fault of one never
+   * deposes the owner of the others.
+   */
+  private Set<String> listStalledChecks() {
+    Set<String> checks = new HashSet<>();
+    for (Collection<TaskDriver> destinations :
+        Multimaps.index(drivers.values(), driver -> driver.getTask().spec().getTaskId())
+            .asMap()
+            .values()) {
+      Map<TaskDriver, List<String>> stalledChecks =
+          Maps.toMap(destinations, driver -> driver.streamStalledChecks().toList());
+      if (!Maps.filterKeys(stalledChecks, driver -> driver.getTask().isLive())
+          .containsValue(List.of())) {
+        stalledChecks.values().forEach(checks::addAll);
+      }
+    }
+    return checks;
   }
 
   /** Uses the store's time, because a fast local clock must not discard history that is in use. */

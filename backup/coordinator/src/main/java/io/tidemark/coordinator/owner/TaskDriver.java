@@ -14,6 +14,7 @@ import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.store.SourceStore;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.Destination;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.encryption.KeysetException;
@@ -130,7 +131,8 @@ final class TaskDriver implements AutoCloseable {
     // It has its own thread, because a hung mount blocks it.
     handleChecker = PeriodicTask.start("check-handle", HANDLE_CHECK_INTERVAL, this::checkHandle);
     keyRecorder =
-        PeriodicTask.start("restore-key-record", KEY_RECORD_INTERVAL, () -> checkKeys(context));
+        PeriodicTask.start(
+            "restore-key-record", KEY_RECORD_INTERVAL, () -> maintainRecords(context));
   }
 
   /** Applies the latest registry record and node list. Never blocks. */
@@ -139,6 +141,10 @@ final class TaskDriver implements AutoCloseable {
     Set<String> names = nodes.stream().map(Member::name).collect(toSet());
     handleEvent(new TaskEvent.TaskUpdated(newTask, names));
     subscriptions.setNodes(newTask.isLive() && !isSuspended ? nodes : Set.of());
+  }
+
+  TaskRecord getTask() {
+    return task;
   }
 
   /** Returns false if {@code newTask} has other intervals, which need a new driver. */
@@ -265,8 +271,16 @@ final class TaskDriver implements AutoCloseable {
     }
   }
 
-  private void checkKeys(CoordinatorContext context) {
+  private void maintainRecords(CoordinatorContext context) {
     TaskStorage storage = context.storages().getStorage(spec);
+    // Finishes a change of the destinations whose command could not reach this one.
+    List<Destination> destinations =
+        storage.listDestinations(context.getRegistry().getCachedState());
+    if (storedCheckpoint
+        .filter(stored -> !stored.task().equals(stored.task().withDestinations(destinations)))
+        .isPresent()) {
+      var _ = storage.recordDestinations(context.getRegistry()::readState);
+    }
     try {
       storage.restoreKeyRecord();
       storage.createKeySelector().checkKey();

@@ -36,7 +36,31 @@ public record StatusDocument(
     @Nullable String storageWarning,
     List<RangeDocument> ranges,
     Duration flushInterval,
-    boolean encrypted) {
+    boolean encrypted,
+    List<DestinationDocument> destinations) {
+
+  /** One destination of the task. {@code newest} is set if no other has a later checkpoint. */
+  public record DestinationDocument(
+      String storageUrl,
+      String incarnation,
+      TaskStatus.State state,
+      @JsonTimestamp long startTs,
+      @JsonTimestamp @Nullable Long checkpointTs,
+      double lagSeconds,
+      boolean newest,
+      List<BlockerDocument> blockers) {
+    static DestinationDocument of(TaskStatus destination, TaskStatus task) {
+      return new DestinationDocument(
+          destination.getStorageUrl(),
+          destination.getIncarnation(),
+          destination.getState(),
+          destination.getStartTs(),
+          destination.hasCheckpointTs() ? destination.getCheckpointTs() : null,
+          destination.getLagSeconds(),
+          TaskSummary.isNewest(destination, task),
+          destination.getBlockersList().stream().map(BlockerDocument::of).toList());
+    }
+  }
 
   /** A range that holds the checkpoint back. */
   public record BlockerDocument(
@@ -131,6 +155,9 @@ public record StatusDocument(
         status.hasStorageWarning() ? status.getStorageWarning() : null,
         status.getRangesList().stream().map(RangeDocument::of).toList(),
         Duration.ofMillis(status.getFlushIntervalMillis()),
-        status.getEncrypted());
+        status.getEncrypted(),
+        TaskSummary.listDestinations(status).stream()
+            .map(destination -> DestinationDocument.of(destination, status))
+            .toList());
   }
 }

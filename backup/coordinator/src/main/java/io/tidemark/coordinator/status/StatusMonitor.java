@@ -58,7 +58,7 @@ public final class StatusMonitor implements AutoCloseable {
 
   private synchronized void recordSample(StatusSample sample) {
     latestSample = Optional.of(sample);
-    List<TaskStatus> statuses = sample.listStatuses();
+    List<TaskStatus> statuses = Lists.transform(sample.tasks(), StatusSample.TaskSample::status);
     historiesByIncarnation
         .keySet()
         .retainAll(Lists.transform(statuses, TaskStatus::getIncarnation));

@@ -10,6 +10,8 @@ import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.status.StatusSample.TaskSample;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
+import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -68,8 +70,14 @@ public final class StatusReader {
 
   public TaskStatus readStatus(TaskName name) throws InterruptedException {
     RegistryView view = readRegistry().requireKnownTasks();
+    TaskRecord task = TaskLookup.resolveName(view.state(), name);
+    var destinations = new TaskDestinations(view.state());
     return readSample(
-            List.of(TaskLookup.resolveName(view.state(), name)), view.failure(), currentMaintenance)
+            task.intent() == TaskIntent.REMOVE
+                ? destinations.listRegistered(task.spec())
+                : destinations.listCurrent(task.spec()),
+            view.failure(),
+            currentMaintenance)
         .listStatuses()
         .getFirst();
   }

@@ -2,14 +2,17 @@ package io.tidemark.coordinator.status;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.TaskNameRequest;
 import io.tidemark.api.proto.TaskReference;
 import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Resolves the task names and references of requests. */
 public final class TaskLookup {
@@ -37,7 +40,8 @@ public final class TaskLookup {
                       "task '%s' has no registered incarnation %s"
                           .formatted(name, request.getIncarnation())));
     }
-    if (request.getRequiresSingleMatch() && incarnations.size() > 1) {
+    if (request.getRequiresSingleMatch()
+        && incarnations.stream().map(task -> task.spec().getTaskId()).distinct().count() > 1) {
       throw new InvalidInputException(
           "task '%s' has several incarnations; select one with --incarnation: %s"
               .formatted(
@@ -49,6 +53,28 @@ public final class TaskLookup {
     return resolveName(registry, name);
   }
 
+  /** Returns a reference to {@code task} and to the other destinations of its task. */
+  public static TaskReference createTaskReference(RegistryState registry, TaskRecord task) {
+    return createReference(task).toBuilder()
+        .addAllOtherDestinations(
+            new TaskDestinations(registry)
+                .listRegistered(task.spec()).stream()
+                    .filter(other -> !other.equals(task))
+                    .map(TaskLookup::createReference)
+                    .toList())
+        .build();
+  }
+
+  /** Lists the incarnations that a command with {@code reference} is bound to. */
+  public static List<TaskDestinations.Target> listTargets(TaskReference reference) {
+    return Stream.concat(Stream.of(reference), reference.getOtherDestinationsList().stream())
+        .map(
+            task ->
+                new TaskDestinations.Target(
+                    new IncarnationId(task.getIncarnation()), task.getIntentVersion()))
+        .toList();
+  }
+
   public static TaskReference createReference(TaskRecord task) {
     return TaskReference.newBuilder()
         .setName(task.getName().value())
@@ -56,6 +82,8 @@ public final class TaskLookup {
         .setStartTs(task.spec().startTs())
         .setIntentVersion(task.intentVersion())
         .setStorageUrl(task.spec().storageUrl())
+        .setHasFailed(task.hasFailed())
+        .setIsRemoving(task.intent() == TaskIntent.REMOVE)
         .build();
   }
 

@@ -23,7 +23,15 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
     // An unfinished removal can share its name with a newer task, which then has the label.
     Collection<TaskStatus> tasks =
         monitor.getStatuses().stream()
-            .collect(toMap(TaskStatus::getName, task -> task, (_, newer) -> newer))
+            .collect(
+                toMap(
+                    TaskStatus::getName,
+                    task -> task,
+                    (older, newer) ->
+                        newer.getState() == TaskStatus.State.REMOVING
+                                && older.getState() != TaskStatus.State.REMOVING
+                            ? older
+                            : newer))
             .values();
     var gauges = new Gauges();
     tasks.forEach(task -> addTask(gauges, task));

@@ -49,7 +49,9 @@ public record RegistryState(
     restores = List.copyOf(restores);
   }
 
-  /** Returns the incarnation that has {@code name} now. One that is being removed has no name. */
+  /**
+   * Returns the first destination of the task {@code name}. One that is being removed has no name.
+   */
   public Optional<TaskRecord> findTask(TaskName name) {
     return tasks.stream()
         .filter(task -> task.getName().equals(name) && task.intent() != TaskIntent.REMOVE)
@@ -86,12 +88,29 @@ public record RegistryState(
     return Math.max(retentionTs, gcTs);
   }
 
-  /** Adds a running task. The caller has checked that its start time is not in the future. */
+  /** Adds all {@code specs}, as {@link #registerTask} does, or none. */
+  public RegistryState registerTasks(List<TaskSpec> specs) {
+    RegistryState next = this;
+    for (TaskSpec spec : specs) {
+      next = next.registerTask(spec);
+    }
+    return next;
+  }
+
+  /**
+   * Adds a running task, or a destination of a task. The caller has checked that its start time is
+   * not in the future.
+   */
   public RegistryState registerTask(TaskSpec spec) {
     if (findTask(spec.incarnation()).isPresent()) {
       return this;
     }
-    checkNoTask(spec.name());
+    TaskIntent intent = TaskIntent.RUN;
+    if (spec.joinedTaskId() == null) {
+      checkNoTask(spec.name());
+    } else {
+      intent = new TaskDestinations(this).admitDestination(spec);
+    }
     if (spec.startTs() < getEarliestStartTs()) {
       throw new InvalidInputException(
           "start_ts %s is below the retained history, which begins at %s"
@@ -101,7 +120,7 @@ public record RegistryState(
     checkNoRestoreAfter(spec.ranges(), spec.startTs());
     checkNameIsUnreserved(spec.name());
     checkCapacity(spec.ranges());
-    var task = new TaskRecord(spec, version + 1, TaskIntent.RUN, version + 1, null, spec.startTs());
+    var task = new TaskRecord(spec, version + 1, intent, version + 1, null, spec.startTs());
     return withEntries(Stream.concat(tasks.stream(), Stream.of(task)).toList(), restores);
   }
 
@@ -232,7 +251,8 @@ public record RegistryState(
    */
   public RegistryState recoverTask(TaskRecord task) {
     if (findTask(task.getIncarnation()).isPresent()
-        || (task.intent() != TaskIntent.REMOVE && findTask(task.getName()).isPresent())) {
+        || (task.intent() != TaskIntent.REMOVE
+            && !new TaskDestinations(this).isNameAvailable(task.spec()))) {
       return this;
     }
     long nextVersion = Math.max(version, task.intentVersion()) + 1;

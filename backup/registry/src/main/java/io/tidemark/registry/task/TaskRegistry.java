@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -86,22 +87,22 @@ public final class TaskRegistry {
 
   @CanIgnoreReturnValue
   public RegistryState registerTask(TaskSpec spec) {
-    return registerTask(spec, Long.MAX_VALUE, _ -> {});
+    return registerTask(List.of(spec), Long.MAX_VALUE, _ -> {});
   }
 
   /**
-   * Registers a task unless {@code admissionCheck}, which must be pure, throws for the resulting
-   * state.
+   * Registers destinations of one task unless {@code admissionCheck}, which must be pure, throws
+   * for the resulting state.
    *
    * @param observedVersion the registry's version when the command was issued
    */
   public RegistryState registerTask(
-      TaskSpec spec, long observedVersion, Consumer<RegistryState> admissionCheck) {
+      List<TaskSpec> specs, long observedVersion, Consumer<RegistryState> admissionCheck) {
     return document.updateValue(
         state -> {
-          RegistryState next = state.registerTask(spec);
+          RegistryState next = state.registerTasks(specs);
           if (!next.equals(state)) {
-            checkNoLaterRemoval(state, spec, observedVersion);
+            specs.forEach(spec -> checkNoLaterRemoval(state, spec, observedVersion));
             admissionCheck.accept(next);
           }
           return next;
@@ -118,6 +119,11 @@ public final class TaskRegistry {
       IncarnationId incarnation, TaskIntent intent, long observedIntentVersion) {
     return document.updateValue(
         state -> state.setIntent(incarnation, intent, observedIntentVersion));
+  }
+
+  /** Applies {@code transition}, which must be pure, to the destinations of a task. */
+  public RegistryState updateDestinations(Function<TaskDestinations, RegistryState> transition) {
+    return document.updateValue(state -> transition.apply(new TaskDestinations(state)));
   }
 
   @CanIgnoreReturnValue

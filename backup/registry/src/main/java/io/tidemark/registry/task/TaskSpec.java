@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     the keys themselves never enter the registry
  * @param idleFlushInterval replaces {@code flushInterval} while no group has writes, unless it is
  *     null. Release 0.4.0 cannot read a registry that has one.
+ * @param joinedTaskId the {@linkplain #getTaskId ID} of the task that this incarnation has joined
+ *     as a further destination, or null for a task's first. It needs protocol version 4.
  */
 public record TaskSpec(
     TaskName name,
@@ -30,7 +32,8 @@ public record TaskSpec(
     Duration flushInterval,
     @Nullable Duration retention,
     @Nullable String keysetPath,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration idleFlushInterval) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration idleFlushInterval,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable IncarnationId joinedTaskId) {
   public static final Duration MIN_FLUSH_INTERVAL = Duration.ofMillis(10);
   public static final Duration MAX_FLUSH_INTERVAL = Duration.ofHours(1);
 
@@ -52,6 +55,30 @@ public record TaskSpec(
       throw new InvalidInputException(
           "retention must be positive: %dms".formatted(retention.toMillis()));
     }
+  }
+
+  /** Creates the settings of a task's first destination. */
+  public TaskSpec(
+      TaskName name,
+      IncarnationId incarnation,
+      String storageUrl,
+      long startTs,
+      KeyRanges ranges,
+      Duration flushInterval,
+      @Nullable Duration retention,
+      @Nullable String keysetPath,
+      @Nullable Duration idleFlushInterval) {
+    this(
+        name,
+        incarnation,
+        storageUrl,
+        startTs,
+        ranges,
+        flushInterval,
+        retention,
+        keysetPath,
+        idleFlushInterval,
+        null);
   }
 
   /** Creates the settings of a task that flushes at {@code flushInterval} even while it is idle. */
@@ -92,7 +119,16 @@ public record TaskSpec(
   /** Sets an interval that applies whether or not the cluster has writes. */
   public TaskSpec withFlushInterval(Duration newInterval) {
     return new TaskSpec(
-        name, incarnation, storageUrl, startTs, ranges, newInterval, retention, keysetPath);
+        name,
+        incarnation,
+        storageUrl,
+        startTs,
+        ranges,
+        newInterval,
+        retention,
+        keysetPath,
+        null,
+        joinedTaskId);
   }
 
   public TaskSpec withRetention(Duration newRetention) {
@@ -105,7 +141,28 @@ public record TaskSpec(
         flushInterval,
         newRetention,
         keysetPath,
-        idleFlushInterval);
+        idleFlushInterval,
+        joinedTaskId);
+  }
+
+  /** Returns the ID that the destinations of one task share: the incarnation of its first. */
+  public IncarnationId getTaskId() {
+    return Objects.requireNonNullElse(joinedTaskId, incarnation);
+  }
+
+  /** Returns the settings of another destination of this task. */
+  public TaskSpec createDestination(IncarnationId newIncarnation, String newUrl, long newStartTs) {
+    return new TaskSpec(
+        name,
+        newIncarnation,
+        newUrl,
+        newStartTs,
+        ranges,
+        flushInterval,
+        retention,
+        keysetPath,
+        idleFlushInterval,
+        getTaskId());
   }
 
   public boolean hasSameIntervals(TaskSpec other) {

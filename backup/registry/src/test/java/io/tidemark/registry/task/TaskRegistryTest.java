@@ -172,7 +172,8 @@ class TaskRegistryTest {
     new Document<>(first.getSession(), "/removed-task-names/ledger", Long.class, 0L)
         .updateValue(_ -> 1000L);
 
-    RegistryState state = registry.registerTask(spec, registry.readState().version(), _ -> {});
+    RegistryState state =
+        registry.registerTask(List.of(spec), registry.readState().version(), _ -> {});
 
     assertThat(state.listLiveIncarnations()).containsExactly(spec.incarnation());
   }
@@ -185,17 +186,18 @@ class TaskRegistryTest {
     long observedVersion = registry.registerTask(removed).version();
 
     long removalVersion = registry.setIntent(removed.incarnation(), TaskIntent.REMOVE).version();
-    assertThatThrownBy(() -> registry.registerTask(delayed, observedVersion, _ -> {}))
+    assertThatThrownBy(() -> registry.registerTask(List.of(delayed), observedVersion, _ -> {}))
         .hasMessageContaining("a later command has removed task 'ledger'");
     registry.finishRemoval(removed.incarnation());
-    assertThatThrownBy(() -> registry.registerTask(delayed, observedVersion, _ -> {}))
+    assertThatThrownBy(() -> registry.registerTask(List.of(delayed), observedVersion, _ -> {}))
         .hasMessageContaining("a later command has removed task 'ledger'");
     assertThatThrownBy(() -> registry.registerTask(removed))
         .hasMessage("incarnation %s has been removed", removed.incarnation());
 
-    assertThat(registry.registerTask(createSpec("other"), observedVersion, _ -> {}).tasks())
+    assertThat(
+            registry.registerTask(List.of(createSpec("other")), observedVersion, _ -> {}).tasks())
         .hasSize(1);
-    assertThat(registry.registerTask(delayed, removalVersion, _ -> {}).tasks()).hasSize(2);
+    assertThat(registry.registerTask(List.of(delayed), removalVersion, _ -> {}).tasks()).hasSize(2);
   }
 
   @Test

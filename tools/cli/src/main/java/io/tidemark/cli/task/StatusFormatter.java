@@ -12,6 +12,7 @@ import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.cli.command.TextTable;
+import io.tidemark.coordinator.status.TaskSummary;
 import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,8 +86,13 @@ public final class StatusFormatter {
         task.hasOwner()
             ? "%s (epoch %d)".formatted(task.getOwner(), task.getOwnerEpoch())
             : "none");
-    fields.addRow(
-        "Storage:", escapeText(task.getStorageUrl()) + (task.getEncrypted() ? " (encrypted)" : ""));
+    for (TaskStatus destination : TaskSummary.listDestinations(task)) {
+      fields.addRow(
+          "Storage:",
+          escapeText(destination.getStorageUrl())
+              + (task.getEncrypted() ? " (encrypted)" : "")
+              + (task.getDestinationsCount() > 1 ? formatDestination(destination, task) : ""));
+    }
     fields.addRow("Ranges:", formatRanges(task.getRangesList()));
     TaskProgress progress = task.getProgress();
     if (progress.hasSnapshot()) {
@@ -117,6 +123,17 @@ public final class StatusFormatter {
     return task.getBlockersCount() == 0
         ? fields.toString()
         : fields + "\n\n" + formatBlockers(task);
+  }
+
+  private static String formatDestination(TaskStatus destination, TaskStatus task) {
+    return ": %s, %s%s, incarnation %s"
+        .formatted(
+            formatState(destination),
+            destination.hasCheckpointTs()
+                ? "lag " + formatSeconds(destination.getLagSeconds())
+                : "no checkpoint",
+            TaskSummary.isNewest(destination, task) ? " (newest)" : "",
+            destination.getIncarnation());
   }
 
   public static String formatGap(TaskProgress.Gap gap) {

@@ -28,7 +28,7 @@ final class TaskRemoveCommand extends TaskChangeCommand {
       names = "--incarnation",
       paramLabel = "ID",
       description =
-          "The incarnation to remove. Required if the name also has an unfinished removal, and for a waiting task.")
+          "The incarnation to remove, which is one destination. Required if the name also has an unfinished removal, and for a waiting task.")
   private @Nullable IncarnationId incarnation;
 
   TaskRemoveCommand() {

@@ -22,6 +22,8 @@ import picocli.CommandLine.Option;
 final class TaskWaitCommand extends NamedTaskCommand {
   private record Result(String name, @JsonTimestamp long checkpointTs) {}
 
+  private record AnyResult(String name, @JsonTimestamp long checkpointTs, String storageUrl) {}
+
   @Option(
       names = "--until",
       required = true,
@@ -37,8 +39,22 @@ final class TaskWaitCommand extends NamedTaskCommand {
       description = "How long to wait. Default: 10m.")
   private Duration timeout;
 
+  @Option(
+      names = "--any",
+      description =
+          "Wait for the first destination, instead of every one. A recovery from another destination can then still lose that time.")
+  private boolean acceptsAny;
+
   @Override
   void executeOnTask(TaskAdminClient client, TaskName name) {
+    if (acceptsAny) {
+      TaskAdminClient.PollResult first = client.waitForAnyCheckpoint(name, untilTs, timeout);
+      printResult(
+          new AnyResult(name.value(), first.checkpointTs(), first.storageUrl()),
+          "Task %s is restorable up to %s from %s."
+              .formatted(name, Timestamps.format(first.checkpointTs()), first.storageUrl()));
+      return;
+    }
     long checkpointTs = client.waitForCheckpoint(name, untilTs, timeout);
     printResult(
         new Result(name.value(), checkpointTs),
