@@ -160,6 +160,7 @@ The other entries follow by topic.
 - [One incremental reader of the log](incremental-reader.md)
 - [One extension of the boundary, for stores like a sharded MongoDB](store-boundary.md)
 - [A rollback that costs what differs](rollback-from-the-log.md)
+- [One task, several destinations](destinations.md)
 - [A standby whose safety is in its groups](standby-design.md)
 - [What a standby may assume about a former source](former-source-checks.md)
 - [Backing up a sharded MongoDB](mongodb.md)

@@ -5,26 +5,26 @@ groups:
       # A task with a flush interval above 10 s gets that interval and 5 s instead.
       - alert: TidemarkCheckpointLagging
         expr: >-
-          max by (task) (tidemark_task_lag_seconds > clamp_min(tidemark_task_flush_interval_seconds + 5, 15))
-          unless on (task) tidemark_task_state{state=~"snapshotting|removing|failed"}
+          max by (task, storage) (tidemark_task_lag_seconds > clamp_min(tidemark_task_flush_interval_seconds + 5, 15))
+          unless on (task, storage) tidemark_task_state{state=~"snapshotting|removing|failed"}
         labels: {severity: critical}
         annotations:
-          summary: "Task {{ $labels.task }} is {{ $value | humanizeDuration }} behind."
+          summary: "Task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }} is {{ $value | humanizeDuration }} behind."
           runbook: "docs/runbook.md#first-step"
 
       - alert: TidemarkTaskBlocked
-        expr: max by (task, reason) (tidemark_task_blocked{reason!~"snapshot|paused|failed"})
+        expr: max by (task, storage, reason) (tidemark_task_blocked{reason!~"snapshot|paused|failed"})
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Task {{ $labels.task }} is blocked by {{ $labels.reason }}."
+          summary: "Task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }} is blocked by {{ $labels.reason }}."
           runbook: "docs/runbook.md#{{ $labels.reason }}"
 
       - alert: TidemarkTaskFailed
-        expr: max by (task) (tidemark_task_state{state="failed"})
+        expr: max by (task, storage) (tidemark_task_state{state="failed"})
         labels: {severity: critical}
         annotations:
-          summary: "Task {{ $labels.task }} has failed; new writes are not backed up."
+          summary: "Task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }} has failed; new writes are not backed up."
           runbook: "docs/runbook.md#failed"
 
       - alert: TidemarkStandbyLagging
@@ -46,35 +46,35 @@ groups:
           runbook: "docs/runbook.md#a-standby-lags"
 
       - alert: TidemarkBackupDamaged
-        expr: max by (task) (tidemark_task_damaged) > 0
+        expr: max by (task, storage) (tidemark_task_damaged) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "The compactor has found a missing or damaged object in the backup of task {{ $labels.task }}."
+          summary: "The compactor has found a missing or damaged object in the backup of task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }}."
           runbook: "docs/runbook.md#damage-found-by-the-compactor"
 
       - alert: TidemarkStorageUnprotected
-        expr: max by (task) (tidemark_task_storage_unprotected) > 0
+        expr: max by (task, storage) (tidemark_task_storage_unprotected) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The storage of task {{ $labels.task }} can lose an overwritten object."
+          summary: "The storage of task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }} can lose an overwritten object."
           runbook: "docs/runbook.md#unprotected-storage"
 
       - alert: TidemarkCheckpointInFuture
-        expr: max by (task) (tidemark_task_checkpoint_timestamp_seconds) - time() > 10
+        expr: max by (task, storage) (tidemark_task_checkpoint_timestamp_seconds) - time() > 10
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The checkpoint of task {{ $labels.task }} is {{ $value | humanizeDuration }} in the future, so its lag is unknown."
+          summary: "The checkpoint of task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }} is {{ $value | humanizeDuration }} in the future, so its lag is unknown."
           runbook: "docs/runbook.md#checkpoint-in-the-future"
 
       - alert: TidemarkTaskNotRunning
-        expr: max by (task, state) (tidemark_task_state{state=~"snapshotting|removing"})
+        expr: max by (task, storage, state) (tidemark_task_state{state=~"snapshotting|removing"})
         for: 2h
         labels: {severity: warning}
         annotations:
-          summary: "Task {{ $labels.task }} has been {{ $labels.state }} for two hours."
+          summary: "Task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }} has been {{ $labels.state }} for two hours."
           runbook: "docs/runbook.md#first-step"
 
       - alert: TidemarkNoTask
@@ -104,18 +104,18 @@ groups:
           runbook: "docs/runbook.md#backlog"
 
       - alert: TidemarkSourceLogShort
-        expr: min by (task, shard) (tidemark_task_source_log_remaining_seconds) < 3600
+        expr: min by (task, storage, shard) (tidemark_task_source_log_remaining_seconds) < 3600
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Shard {{ $labels.shard }} has less than an hour of log left for task {{ $labels.task }}."
+          summary: "Shard {{ $labels.shard }} has less than an hour of log left for task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }}."
           runbook: "docs/runbook.md#source-log"
 
       - alert: TidemarkBackupGap
-        expr: time() - max by (task) (tidemark_task_restart_timestamp_seconds) < 86400
+        expr: time() - max by (task, storage) (tidemark_task_restart_timestamp_seconds) < 86400
         labels: {severity: warning}
         annotations:
-          summary: "The source of task {{ $labels.task }} discarded history, so some times are not restorable."
+          summary: "The source of task {{ $labels.task }}{{ with $labels.storage }} in {{ . }}{{ end }} discarded history, so some times are not restorable."
           runbook: "docs/runbook.md#source-log"
 
       - alert: TidemarkOwnerHeapNearLimit

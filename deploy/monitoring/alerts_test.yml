@@ -23,6 +23,24 @@ tests:
           - labels: 'ALERTS{alertname="TidemarkCheckpointLagging",alertstate="firing",severity="critical",task="a"}'
             value: 1
 
+  # The base snapshot of one destination does not hide the lag of another.
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_task_lag_seconds{task="a",storage="s3://x"}', values: 2x9 90x200}
+      - {series: 'tidemark_task_flush_interval_seconds{task="a",storage="s3://x"}', values: 2x210}
+      - {series: 'tidemark_task_state{task="a",storage="s3://x",state="running"}', values: 1x210}
+      - {series: 'tidemark_task_lag_seconds{task="a",storage="s3://y"}', values: 900x210}
+      - {series: 'tidemark_task_flush_interval_seconds{task="a",storage="s3://y"}', values: 2x210}
+      - {series: 'tidemark_task_state{task="a",storage="s3://y",state="snapshotting"}', values: 1x210}
+    alert_rule_test:
+      - {alertname: TidemarkCheckpointLagging, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkCheckpointLagging"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkCheckpointLagging",alertstate="firing",severity="critical",task="a",storage="s3://x"}'
+            value: 1
+
   - interval: 1m
     input_series:
       - {series: 'tidemark_task_blocked{task="a",reason="lock"}', values: _x10 1x200}

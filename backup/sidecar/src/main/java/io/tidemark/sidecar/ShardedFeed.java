@@ -132,7 +132,8 @@ final class ShardedFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
 
   @Override
   public void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {
-    assignment.monitorUploads(() -> storedStreams.addReadAges(uploadAges.get()));
+    assignment.monitorUploads(
+        () -> storedStreams.addReadAges(uploadAges.get(), registry.getCachedState()));
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.tidemark.api.source.Row;
 import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.timeline.Timeline;
 import io.tidemark.registry.timeline.TimelinePage;
 import java.time.Duration;
@@ -38,6 +39,7 @@ import java.util.stream.IntStream;
  */
 public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
   private final ChangeSource source;
+  private final TaskRegistry registry;
   private final Timeline timeline;
   private final SourceStreams streams;
   private final PartitionAssignment assignment;
@@ -56,6 +58,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   /** Joins the election of each partition as {@code processName}. */
   public SourceFeed(MetadataClient metadata, ChangeSource source, String processName) {
     this.source = source;
+    registry = TaskRegistry.of(metadata);
     timeline = new Timeline(metadata, source, storageTimes);
     streams = new SourceStreams(metadata, source, timeline, storedStreams);
     activeVersion = metadata.getClusterVersion()::getActiveVersion;
@@ -79,7 +82,8 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
 
   @Override
   public void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {
-    assignment.monitorUploads(() -> storedStreams.addReadAges(uploadAges.get()));
+    assignment.monitorUploads(
+        () -> storedStreams.addReadAges(uploadAges.get(), registry.getCachedState()));
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.proto.StreamFlushMessage;
@@ -17,6 +18,8 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.proto.StreamInterval;
+import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
@@ -27,8 +30,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads how far a task's stream has come in its storage. Thread-safe. */
@@ -45,8 +50,8 @@ final class StoredStreamReader {
   record StoredStream(
       OptionalLong recordedOffset, OptionalLong checkpointTs, List<Long> uploadedOffsets) {}
 
-  /** By task name, the time since the last response to a read that has not succeeded. */
-  private final Cache<String, Stopwatch> readAges =
+  /** By incarnation, the time since the last response to a read that has not succeeded. */
+  private final Cache<IncarnationId, Stopwatch> readAges =
       CacheBuilder.newBuilder().expireAfterAccess(READ_AGE_RETENTION).build();
 
   private final Function<String, ObjectStore> storeFactory;
@@ -62,7 +67,7 @@ final class StoredStreamReader {
   }
 
   StoredStream readStream(TaskSpec spec, GroupId group) {
-    String task = spec.name().value();
+    IncarnationId task = spec.incarnation();
     // The responses of a retry are no progress, because it may fail at the same request again.
     Runnable recordProgress =
         readAges.asMap().putIfAbsent(task, Stopwatch.createStarted(ticker)) == null
@@ -90,16 +95,26 @@ final class StoredStreamReader {
     }
   }
 
-  /** Counts a pending read as a pending upload, because no upload can begin before it ends. */
-  Map<String, Duration> addReadAges(Map<String, Duration> uploadAges) {
+  /**
+   * Counts a pending read as a pending upload, because no upload can begin before it ends. As for
+   * uploads, a task has the lowest age of its destinations.
+   */
+  Map<String, Duration> addReadAges(Map<String, Duration> uploadAges, RegistryState registry) {
     Map<String, Duration> ages = new HashMap<>(uploadAges);
-    readAges
-        .asMap()
+    registry.listLiveTasks().stream()
+        .collect(
+            Collectors.toMap(task -> task.getName().value(), this::getReadAge, Comparators::min))
         .forEach(
             (task, age) ->
-                ages.computeIfPresent(
-                    task, (_, uploadAge) -> Comparators.max(uploadAge, age.elapsed())));
+                ages.computeIfPresent(task, (_, uploadAge) -> Comparators.max(uploadAge, age)));
     return ages;
+  }
+
+  private Duration getReadAge(TaskRecord task) {
+    // Iteration is no access, so the age of an abandoned read expires.
+    return Optional.ofNullable(Map.copyOf(readAges.asMap()).get(task.getIncarnation()))
+        .map(Stopwatch::elapsed)
+        .orElse(Duration.ZERO);
   }
 
   private static Collection<List<ObjectSummary>> listSegmentsByRun(

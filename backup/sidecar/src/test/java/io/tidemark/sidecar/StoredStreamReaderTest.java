@@ -13,6 +13,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.registry.task.RegistryState;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
@@ -85,7 +86,11 @@ class StoredStreamReaderTest {
           boolean isListing = method.getName().equals("listObjects");
           if (isListing || method.getName().equals("getObject")) {
             nanos += LATENCY.toNanos();
-            agesAtResponses.add(reader.addReadAges(Map.of("task", Duration.ZERO)).get("task"));
+            agesAtResponses.add(
+                reader
+                    .addReadAges(
+                        Map.of("task", Duration.ZERO), RegistryState.EMPTY.registerTask(spec))
+                    .get("task"));
           }
           if (isListing && isListingBroken) {
             throw new UnavailableException("the listing has failed");

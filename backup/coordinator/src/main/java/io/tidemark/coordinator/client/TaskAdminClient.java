@@ -4,7 +4,6 @@ import static io.tidemark.runtime.concurrent.Deadlines.createDeadline;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -37,6 +36,7 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.keys.KeyCheckValues;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.status.StatusReader;
+import io.tidemark.coordinator.status.TaskSummary;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.AddressList;
@@ -356,12 +356,9 @@ public final class TaskAdminClient implements AutoCloseable {
       TaskStatus status =
           coordinators.queryAny(
               stub -> stub.getTaskStatus(createNameRequest(new TaskName(task.getName()))));
-      return Iterables.find(
-              status.getDestinationsList(),
-              own -> own.getIncarnation().equals(task.getIncarnation()),
-              status)
-          .getBlockersList()
-          .stream()
+      return TaskSummary.listDestinations(status).stream()
+          .filter(own -> own.getIncarnation().equals(task.getIncarnation()))
+          .flatMap(own -> own.getBlockersList().stream())
           .findFirst()
           .map(
               blocker ->

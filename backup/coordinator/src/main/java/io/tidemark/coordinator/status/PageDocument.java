@@ -2,6 +2,7 @@ package io.tidemark.coordinator.status;
 
 import com.google.common.collect.Streams;
 import io.tidemark.api.proto.KeySpaceSummary;
+import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.coordinator.diagnosis.Lag;
 import io.tidemark.coordinator.status.StatusSample.TaskSample;
 import io.tidemark.registry.standby.StandbyStatus;
@@ -25,17 +26,34 @@ record PageDocument(
     List<TaskDocument> tasks,
     @Nullable StandbyStatus standby) {
 
-  /** One task. It counts as stalled at a lag above {@code stallLagSeconds}. */
+  /**
+   * One destination of a task. It counts as stalled at a lag above {@code stallLagSeconds}.
+   *
+   * @param newest whether no other destination has a later checkpoint; null if there is no other
+   */
   record TaskDocument(
       StatusDocument status,
+      @Nullable Boolean newest,
       @Nullable String storageError,
       double stallLagSeconds,
       @JsonTimestamp @Nullable Long earliestTs,
       List<StatusMonitor.LagPoint> lagHistory,
       List<SliceDocument> keySpace) {
-    static TaskDocument of(TaskSample sample, StatusReader.Details details, StatusMonitor monitor) {
+    static TaskDocument of(
+        TaskSample sample,
+        List<TaskStatus> tasks,
+        StatusReader.Details details,
+        StatusMonitor monitor) {
       return new TaskDocument(
           StatusDocument.of(sample.status()),
+          tasks.stream()
+              .filter(
+                  task ->
+                      task.getDestinationsCount() > 1
+                          && task.getDestinationsList().contains(sample.status()))
+              .findFirst()
+              .map(task -> TaskSummary.isNewest(sample.status(), task))
+              .orElse(null),
           describeFailure(sample.storageFailure()),
           Lag.computeStallLag(sample.task().spec()).toMillis() / 1000.0,
           details.earliestTs().orElse(null),
@@ -59,6 +77,7 @@ record PageDocument(
       List<StatusReader.Details> details,
       StatusMonitor monitor,
       Optional<StandbyStatus> standby) {
+    List<TaskStatus> tasks = sample.listStatuses();
     return new PageDocument(
         coordinator,
         sample.time().toEpochMilli(),
@@ -67,7 +86,7 @@ record PageDocument(
         Streams.zip(
                 sample.tasks().stream(),
                 details.stream(),
-                (task, taskDetails) -> TaskDocument.of(task, taskDetails, monitor))
+                (task, taskDetails) -> TaskDocument.of(task, tasks, taskDetails, monitor))
             .toList(),
         standby.orElse(null));
   }

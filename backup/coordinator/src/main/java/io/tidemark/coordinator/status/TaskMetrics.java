@@ -38,8 +38,28 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
     return gauges.buildSnapshots();
   }
 
+  /** A task with several destinations has the series of each, with the label {@code storage}. */
   private static void addTask(Gauges gauges, TaskStatus task) {
     Labels labels = Labels.of("task", task.getName());
+    // Unfinished removals can share a URL.
+    for (TaskStatus destination :
+        task.getDestinationsList().stream()
+            .collect(toMap(TaskStatus::getStorageUrl, own -> own, (_, newer) -> newer))
+            .values()) {
+      Labels ownLabels =
+          task.getDestinationsCount() > 1
+              ? labels.add("storage", destination.getStorageUrl())
+              : labels;
+      addDestination(gauges, ownLabels, destination);
+      gauges.addPoint(
+          "tidemark_task_newest",
+          "1 if no other destination of the task has a later checkpoint",
+          ownLabels,
+          TaskSummary.isNewest(destination, task) ? 1 : 0);
+    }
+  }
+
+  private static void addDestination(Gauges gauges, Labels labels, TaskStatus task) {
     gauges.addPoint(
         "tidemark_task_state",
         "1 for the task's current state",

@@ -24,7 +24,7 @@ export const NEXT_STEPS = {
   publish_failing: "Check the storage service, and the coordinators' network and credentials.",
   snapshot: "Wait for the base snapshot, or repair the error that it reports.",
   paused: "Run `tidemark task resume NAME`.",
-  failed: "Repair the cause, run `tidemark task remove NAME`, and start the task again.",
+  failed: "Repair the cause, run `tidemark task remove NAME`, and start the task again. For one of several destinations, use `tidemark task update NAME --remove-storage URL --add-storage URL`.",
   owner_heap: "Raise `-Xmx` on every coordinator, or remove a task.",
   clock_step: "Correct the clock. Monitor `tidemark backup resolve --to latest` meanwhile.",
   history_unavailable: "Start a new task now, and run `tidemark backup verify` on this one.",

@@ -161,11 +161,17 @@ function summarizeBlockers(blockers) {
     .join("; ");
 }
 
+/** A task with several destinations has a row and a card for each. */
+function formatTitle({ status, newest }) {
+  if (newest === null) return status.name;
+  return `${status.name} in ${status.storage_url}${newest ? " (newest)" : ""}`;
+}
+
 export function renderOverview(tasks, isStale) {
   const rows = tasks.map((task) => ({
     key: task.status.incarnation,
     cells: [
-      createElement("a", { href: `#${task.status.incarnation}` }, task.status.name),
+      createElement("a", { href: `#${task.status.incarnation}` }, formatTitle(task)),
       renderBadge(task, isStale),
       formatTaskLag(task.status),
       summarizeBlockers(task.status.blockers),
@@ -190,7 +196,7 @@ export function renderTask(task, isStale) {
     createElement(
       "header",
       {},
-      createElement("h2", {}, status.name),
+      createElement("h2", {}, formatTitle(task)),
       renderBadge(task, isStale),
       renderNote(`${status.storage_url} · incarnation ${status.incarnation}`),
     ),
