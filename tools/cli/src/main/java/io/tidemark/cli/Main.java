@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.ExitCode;
+import io.tidemark.cli.command.StandardOutput;
 import io.tidemark.cli.option.Converters;
 import io.tidemark.runtime.concurrent.CarrierCompensator;
 import io.tidemark.runtime.rpc.EventLoops;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -27,13 +25,8 @@ public final class Main {
 
   public static void main(String[] arguments) {
     var _ = CarrierCompensator.start();
-    // System.out would hide write errors, such as a full disk, from PrintWriter.checkError().
-    var out =
-        new PrintWriter(
-            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16),
-            false,
-            UTF_8);
-    int exitCode = runCommand(out, new PrintWriter(System.err, true, UTF_8), arguments);
+    int exitCode =
+        runCommand(new StandardOutput(), new PrintWriter(System.err, true, UTF_8), arguments);
     EventLoops.parkThreads();
     System.exit(exitCode);
   }

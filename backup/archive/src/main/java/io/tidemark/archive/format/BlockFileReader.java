@@ -1,5 +1,6 @@
 package io.tidemark.archive.format;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tidemark.api.Change;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -208,19 +210,25 @@ public final class BlockFileReader {
 
   /** As {@link #readBlocks(int, int)}, but allocates only what {@code selector} copies. */
   public Iterator<byte[]> readBlocks(int fromIndex, int toIndex, RecordSelector selector) {
+    return Iterators.transform(fetchBlocks(fromIndex, toIndex, selector), Supplier::get);
+  }
+
+  /** As {@link #readBlocks(int, int, RecordSelector)}, but any thread can decode each block. */
+  public Iterator<Supplier<byte[]>> fetchBlocks(
+      int fromIndex, int toIndex, RecordSelector selector) {
     long start = blockOffsets[fromIndex];
     ByteBuffer frames =
         ChecksumRetries.readIntact(
             () -> readRange(start, Math.toIntExact(blockOffsets[toIndex] - start)));
     return IntStream.range(fromIndex, toIndex)
-        .mapToObj(
-            index ->
-                decodeOrRereadBlock(
-                    index,
-                    frames.slice(
-                        (int) (blockOffsets[index] - start),
-                        getFooter().getBlocks(index).getStoredBytes()),
-                    selector))
+        .<Supplier<byte[]>>mapToObj(
+            index -> {
+              ByteBuffer frame =
+                  frames.slice(
+                      (int) (blockOffsets[index] - start),
+                      getFooter().getBlocks(index).getStoredBytes());
+              return () -> decodeOrRereadBlock(index, frame, selector);
+            })
         .iterator();
   }
 

@@ -30,6 +30,12 @@ public final class RecordBuffer {
     Records.copyWithTimePrefix(source, sourceOffset, data, offset);
   }
 
+  /** Appends the record from which {@link #addRecordWithTimePrefix} has made this one. */
+  public void addRecordWithoutTimePrefix(byte[] source, int sourceOffset) {
+    int offset = allocateBytes(Records.getSize(source, sourceOffset) - Long.BYTES);
+    Records.copyWithoutTimePrefix(source, sourceOffset, data, offset);
+  }
+
   private int allocateBytes(int length) {
     int offset = size;
     size = Math.addExact(size, length);

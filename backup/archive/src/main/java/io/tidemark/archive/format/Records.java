@@ -233,6 +233,17 @@ public final class Records {
         getValueLength(data, offset));
   }
 
+  /** Returns the checksum of the keys and values of all records of {@code block}. */
+  public static StateChecksum computeChecksum(byte[] block) {
+    long keyCount = 0;
+    long hashSum = 0;
+    for (int offset = 0; offset < block.length; offset += getSize(block, offset)) {
+      keyCount++;
+      hashSum += hashPair(block, offset);
+    }
+    return new StateChecksum(keyCount, hashSum);
+  }
+
   /** Returns a hash of the record's key and commit timestamp. */
   public static long hashVersion(byte[] data, int offset) {
     return StateChecksum.hashPair(
@@ -275,6 +286,17 @@ public final class Records {
         data,
         getKeyOffset(offset) + Long.BYTES,
         getSize(source, sourceOffset) - HEADER_BYTES);
+  }
+
+  static void copyWithoutTimePrefix(byte[] source, int sourceOffset, byte[] data, int offset) {
+    System.arraycopy(source, sourceOffset, data, offset, HEADER_BYTES);
+    UINT16.set(data, offset, (char) (getKeyLength(source, sourceOffset) - Long.BYTES));
+    System.arraycopy(
+        source,
+        getKeyOffset(sourceOffset) + Long.BYTES,
+        data,
+        getKeyOffset(offset),
+        getSize(source, sourceOffset) - HEADER_BYTES - Long.BYTES);
   }
 
   static void encodeChange(Change change, byte[] data, int offset) {

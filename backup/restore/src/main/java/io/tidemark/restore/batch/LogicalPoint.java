@@ -11,6 +11,7 @@ import io.tidemark.api.source.Row;
 import io.tidemark.api.source.ShardDirectory;
 import io.tidemark.api.store.LogicalAdapter;
 import io.tidemark.api.store.StoreAdapter;
+import io.tidemark.archive.format.Records;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -116,7 +117,7 @@ public record LogicalPoint<S extends LogicalState>(
       new StateStream<>(
               new RecoveryPoint(point.backup(), point.timestamp(), state.getRanges()),
               resources,
-              formatPage,
+              formatPage.compose(Records::decodeChanges),
               consumer)
           .exportState(_ -> {});
     }

@@ -2,7 +2,6 @@ package io.tidemark.restore.read;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
@@ -28,9 +27,12 @@ import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.StateResolver;
 import io.tidemark.restore.sort.VersionPolicy;
+import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,7 +40,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,6 @@ public final class BackupReader {
   /** What a compacted log needs besides its records. */
   public record ScannedLog(ReplayState replayState, List<RangeDelete> rangeDeletes) {}
 
-  private static final int PAGES_PER_THREAD = 4;
   private static final int RESOLVED_PAGE_BYTES = 32 << 10;
 
   /** A sort's index and its number of open files stay small beside its buffers up to this ratio. */
@@ -89,25 +89,24 @@ public final class BackupReader {
       KeyRanges ranges,
       Function<List<Change>, T> formatPage,
       Consumer<T> consumer) {
+    exportPages(timestamp, ranges, formatPage.compose(Records::decodeChanges), consumer);
+  }
+
+  /** As that method, with each page as a sequence of encoded {@link Records}. */
+  public <T> void exportPages(
+      long timestamp, KeyRanges ranges, Function<byte[], T> formatPage, Consumer<T> consumer) {
     sortSlices(
         timestamp,
         ranges,
         (sorter, rangeDeletes) -> {
           sorter.consolidateRuns();
-          Streams.stream(
-                  rangeDeletes.isEmpty() && !sorter.hasMergeRecords()
-                      ? sorter.readBlocks(KeyRange.ALL)
-                      : openStateCursor(sorter, rangeDeletes).readLiveBlocks(RESOLVED_PAGE_BYTES))
-              .gather(
-                  Gatherers.mapConcurrent(
-                      PAGES_PER_THREAD * resources.threadCount(),
-                      block ->
-                          formatPage.apply(
-                              Records.decodeChanges(block).stream()
-                                  .filter(change -> change.value() != null)
-                                  .filter(change -> !VersionRecords.isVersionRecord(change))
-                                  .toList())))
-              .forEachOrdered(consumer);
+          RowPages.deliverPages(
+              rangeDeletes.isEmpty() && !sorter.hasMergeRecords()
+                  ? sorter.readBlocks(KeyRange.ALL)
+                  : openStateCursor(sorter, rangeDeletes).readLiveBlocks(RESOLVED_PAGE_BYTES),
+              resources,
+              formatPage.compose(RowPages::selectRows),
+              consumer);
         });
   }
 
@@ -249,11 +248,41 @@ public final class BackupReader {
       KeyRanges ranges,
       Consumer<Change> consumer,
       Consumer<RangeDelete> deleteConsumer) {
+    exportChangePages(
+        afterTs,
+        untilTs,
+        ranges,
+        CommitOrder::decodeWrites,
+        page -> page.forEach(consumer),
+        deleteConsumer);
+  }
+
+  /**
+   * As that method, in pages of encoded {@link Records} that {@code formatPage} converts in
+   * parallel.
+   */
+  public <T> void exportChangePages(
+      long afterTs,
+      long untilTs,
+      KeyRanges ranges,
+      Function<byte[], T> formatPage,
+      Consumer<T> consumer,
+      Consumer<RangeDelete> deleteConsumer) {
     checkInterval(backup, afterTs, untilTs);
     new VersionHistory(backup, resources).checkInterval(afterTs, untilTs);
     NavigableSet<RangeDelete> rangeDeletes = new TreeSet<>();
     try (ExternalSorter sorter = sortChanges(afterTs, untilTs, ranges, rangeDeletes)) {
-      CommitOrder.forEachWrite(sorter, rangeDeletes, consumer, deleteConsumer);
+      RowPages.deliverPages(
+          new ReadAheadIterator<>(CommitOrder.readPages(sorter, rangeDeletes)),
+          resources,
+          page ->
+              Map.entry(
+                  page.rangeDeletes(),
+                  Optional.of(page.writes()).filter(writes -> writes.length > 0).map(formatPage)),
+          page -> {
+            page.getKey().forEach(deleteConsumer);
+            page.getValue().ifPresent(consumer);
+          });
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.restore.read;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Change;
@@ -7,22 +8,25 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.feed.RangeDelete;
-import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.Records;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.RecordCursor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Prefixes keys with their commit timestamps, so that sorting by key sorts by time. */
 final class CommitOrder {
   private static final int BATCH_BYTES = 1 << 20;
+  private static final int PAGE_BYTES = 256 << 10;
 
   private CommitOrder() {}
 
@@ -82,26 +86,68 @@ final class CommitOrder {
     }
   }
 
+  /** Range deletes, and then a sequence of {@link Records}. Either can be empty. */
+  record Page(List<RangeDelete> rangeDeletes, byte[] writes) {}
+
   /**
-   * Passes each record of {@code sorter} but the version records, without its prefix. Each of
+   * Returns each record of {@code sorter} but the version records, without its prefix. Each of
    * {@code rangeDeletes} precedes the records of its own and of later commit timestamps.
    */
+  static Iterator<Page> readPages(ExternalSorter sorter, NavigableSet<RangeDelete> rangeDeletes) {
+    Deque<RangeDelete> deletes = new ArrayDeque<>(rangeDeletes);
+    RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
+    var writes = new RecordBuffer(0);
+    return new AbstractIterator<>() {
+      private boolean hasRecord = cursor.advanceRecord();
+
+      @Override
+      protected @Nullable Page computeNext() {
+        if (!hasRecord && deletes.isEmpty()) {
+          return endOfData();
+        }
+        List<RangeDelete> dueDeletes = new ArrayList<>();
+        while (isDeleteNext()) {
+          dueDeletes.add(deletes.removeFirst());
+        }
+        writes.clear();
+        for (;
+            hasRecord && writes.getSize() < PAGE_BYTES && !isDeleteNext();
+            hasRecord = cursor.advanceRecord()) {
+          if (Records.getKeyLength(cursor.getBlock(), cursor.getOffset()) > Long.BYTES) {
+            writes.addRecordWithoutTimePrefix(cursor.getBlock(), cursor.getOffset());
+          }
+        }
+        return new Page(dueDeletes, writes.toByteArray());
+      }
+
+      private boolean isDeleteNext() {
+        return !deletes.isEmpty()
+            && (!hasRecord
+                || deletes.getFirst().commitTs()
+                    <= Records.getCommitTs(cursor.getBlock(), cursor.getOffset()));
+      }
+    };
+  }
+
+  /** Passes on the content of those pages, with decoded writes. */
   static void forEachWrite(
       ExternalSorter sorter,
       NavigableSet<RangeDelete> rangeDeletes,
       Consumer<Change> consumer,
       Consumer<RangeDelete> deleteConsumer) {
-    Deque<RangeDelete> deletes = new ArrayDeque<>(rangeDeletes);
-    for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
-      Change change = removePrefix(cursor.decodeChange());
-      while (!deletes.isEmpty() && deletes.getFirst().commitTs() <= change.commitTs()) {
-        deleteConsumer.accept(deletes.removeFirst());
-      }
-      if (!VersionRecords.isVersionRecord(change)) {
-        consumer.accept(change);
-      }
-    }
-    deletes.forEach(deleteConsumer);
+    readPages(sorter, rangeDeletes)
+        .forEachRemaining(
+            page -> {
+              page.rangeDeletes().forEach(deleteConsumer);
+              decodeWrites(page.writes()).forEach(consumer);
+            });
+  }
+
+  /** Omits the leases, in which the copies of a write can differ. */
+  static List<Change> decodeWrites(byte[] writes) {
+    List<Change> changes = Records.decodeChanges(writes);
+    changes.replaceAll(change -> change.lease() == null ? change : change.withLease(null));
+    return changes;
   }
 
   private static byte[] sortRecords(Stream<Change> changes) {

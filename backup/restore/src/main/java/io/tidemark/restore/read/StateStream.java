@@ -1,23 +1,20 @@
 package io.tidemark.restore.read;
 
-import com.google.common.collect.Streams;
-import io.tidemark.api.Change;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.format.Records;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.ProvenState;
 import io.tidemark.restore.scan.StateSlices;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /**
  * Delivers a large state in key order while it merges the files, without sorting them on local
@@ -37,17 +34,20 @@ public final class StateStream<T> {
 
   private final RecoveryPoint point;
   private final SortResources resources;
-  private final Function<List<Change>, T> formatPage;
+  private final Function<byte[], T> formatPage;
   private final Consumer<T> consumer;
 
   /** Every key below it has been delivered. */
   private Key nextKey = Key.MINIMUM;
 
-  /** {@code formatPage} runs in parallel, and {@code consumer} on the calling thread. */
+  /**
+   * {@code formatPage} receives sequences of {@link Records} in parallel. {@code consumer} runs on
+   * the calling thread.
+   */
   public StateStream(
       RecoveryPoint point,
       SortResources resources,
-      Function<List<Change>, T> formatPage,
+      Function<byte[], T> formatPage,
       Consumer<T> consumer) {
     this.point = point;
     this.resources = resources;
@@ -75,7 +75,7 @@ public final class StateStream<T> {
     KeyRanges remaining = point.ranges().intersect(new KeyRange(nextKey, Key.MAXIMUM));
     if (!remaining.isEmpty()) {
       new BackupReader(point.backup(), resources)
-          .exportState(point.timestamp(), remaining, formatPage, consumer);
+          .exportPages(point.timestamp(), remaining, formatPage, consumer);
     }
   }
 
@@ -97,20 +97,17 @@ public final class StateStream<T> {
   }
 
   private Key deliverPages(RecordCursor cursor) {
-    Streams.stream(cursor.readLiveBlocks(PAGE_BYTES))
-        .gather(Gatherers.mapConcurrent(2 * resources.threadCount(), this::formatBlock))
-        .forEachOrdered(
-            page -> {
-              consumer.accept(page.content());
-              nextKey = page.endKey();
-            });
+    RowPages.deliverPages(
+        new ReadAheadIterator<>(cursor.readLiveBlocks(PAGE_BYTES)),
+        resources,
+        block ->
+            new Page<>(
+                formatPage.apply(RowPages.selectRows(block)),
+                RowPages.findLastKey(block).getSuccessor()),
+        page -> {
+          consumer.accept(page.content());
+          nextKey = page.endKey();
+        });
     return nextKey;
-  }
-
-  private Page<T> formatBlock(byte[] block) {
-    List<Change> rows = Records.decodeChanges(block);
-    Key endKey = rows.getLast().key().getSuccessor();
-    rows.removeIf(VersionRecords::isVersionRecord);
-    return new Page<>(formatPage.apply(rows), endKey);
   }
 }

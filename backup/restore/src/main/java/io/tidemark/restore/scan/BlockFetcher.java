@@ -5,13 +5,14 @@ import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.proto.BlockSummary;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of one file that a filter selects. Each element takes one request, and decodes
  * its blocks on demand.
  */
-final class BlockFetcher extends AbstractIterator<Iterator<byte[]>> {
+final class BlockFetcher extends AbstractIterator<Iterator<Supplier<byte[]>>> {
   private final BlockFileReader reader;
   private final RecordFilter filter;
   private final long fetchBytes;
@@ -25,7 +26,7 @@ final class BlockFetcher extends AbstractIterator<Iterator<byte[]>> {
   }
 
   @Override
-  protected @Nullable Iterator<byte[]> computeNext() {
+  protected @Nullable Iterator<Supplier<byte[]>> computeNext() {
     List<BlockSummary> blocks = reader.getFooter().getBlocksList();
     while (nextIndex < blocks.size() && !isNeeded(blocks.get(nextIndex))) {
       nextIndex++;
@@ -40,7 +41,7 @@ final class BlockFetcher extends AbstractIterator<Iterator<byte[]>> {
     } while (nextIndex < blocks.size()
         && storedBytes < fetchBytes
         && isNeeded(blocks.get(nextIndex)));
-    return reader.readBlocks(fromIndex, nextIndex, filter::selectRecords);
+    return reader.fetchBlocks(fromIndex, nextIndex, filter::selectRecords);
   }
 
   private boolean isNeeded(BlockSummary block) {

@@ -29,8 +29,11 @@ import java.util.stream.Gatherers;
  */
 record FileMerge(
     Backup backup, SortResources resources, VersionPolicy policy, Consumer<byte[]> blockListener) {
-  /** The heap that an open file needs for its block index and one decoded block. */
+  /** The heap that an open file needs for its block index and two decoded blocks. */
   private static final int OPEN_FILE_BYTES = 512 << 10;
+
+  /** The caller's thread merges, and each other thread of the resources decodes. */
+  private static final int BLOCKS_PER_THREAD = 4;
 
   private static final int PARALLEL_FOOTER_READS = 16;
 
@@ -75,15 +78,17 @@ record FileMerge(
 
   /** Divides the buffer among {@code sequences} in proportion to their sizes. */
   private List<Iterator<byte[]>> openSequences(List<FileSequence> sequences) {
-    double bufferedFraction =
-        (double) getBufferBytes()
-            / (double) sequences.stream().mapToLong(FileSequence::getSizeBytes).sum();
+    double totalBytes = (double) sequences.stream().mapToLong(FileSequence::getSizeBytes).sum();
+    int decodedAheadCount = BLOCKS_PER_THREAD * (resources.threadCount() - 1);
     return sequences.stream()
         .map(
-            sequence ->
-                sequence.readBlocks(
-                    backup::openFile,
-                    Math.round(bufferedFraction * (double) sequence.getSizeBytes())))
+            sequence -> {
+              double share = (double) sequence.getSizeBytes() / totalBytes;
+              return sequence.readBlocks(
+                  backup::openFile,
+                  Math.round(share * (double) getBufferBytes()),
+                  (int) Math.ceil(share * decodedAheadCount));
+            })
         .map(
             blocks ->
                 Iterators.transform(

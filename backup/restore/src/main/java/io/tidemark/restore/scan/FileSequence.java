@@ -4,12 +4,14 @@ import com.google.common.collect.Iterators;
 import io.tidemark.api.Key;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.runtime.concurrent.ParallelIterator;
 import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The records that {@code filter} selects from files with disjoint keys, in key order. One file is
@@ -40,13 +42,29 @@ record FileSequence(List<FileReference> files, RecordFilter filter) {
     return files.stream().mapToLong(FileReference::getSizeBytes).sum();
   }
 
-  /** Starts to read the selected records, and holds about {@code bufferBytes} of stored blocks. */
-  Iterator<byte[]> readBlocks(Function<FileReference, BlockFileReader> openFile, long bufferBytes) {
-    return readBlocks(files.iterator(), _ -> filter, openFile, bufferBytes);
+  /**
+   * Starts to read the selected records, and holds about {@code bufferBytes} of stored blocks.
+   * Other threads decode up to {@code decodedAheadCount} blocks before the caller needs them.
+   */
+  Iterator<byte[]> readBlocks(
+      Function<FileReference, BlockFileReader> openFile, long bufferBytes, int decodedAheadCount) {
+    Iterator<Supplier<byte[]>> blocks =
+        fetchBlocks(files.iterator(), _ -> filter, openFile, bufferBytes);
+    return decodedAheadCount == 0
+        ? Iterators.transform(blocks, Supplier::get)
+        : new ParallelIterator<>(blocks, decodedAheadCount);
   }
 
-  /** As {@link #readBlocks(Function, long)}, with a filter for each file. */
+  /** Reads {@code files} with a filter for each, and decodes on the calling thread. */
   static Iterator<byte[]> readBlocks(
+      Iterator<FileReference> files,
+      Function<FileReference, RecordFilter> getFilter,
+      Function<FileReference, BlockFileReader> openFile,
+      long bufferBytes) {
+    return Iterators.transform(fetchBlocks(files, getFilter, openFile, bufferBytes), Supplier::get);
+  }
+
+  private static Iterator<Supplier<byte[]>> fetchBlocks(
       Iterator<FileReference> files,
       Function<FileReference, RecordFilter> getFilter,
       Function<FileReference, BlockFileReader> openFile,

@@ -1,5 +1,6 @@
 package io.tidemark.restore.scan;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.feed.Lineage;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Scans files in this process, and passes the selected records to a consumer. */
 public final class LocalFileScanner implements FileScanner, AutoCloseable {
@@ -255,7 +257,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
             blocks -> {
               decodePermits.acquireUninterruptibly(); // No holder waits for storage.
               try {
-                deliverBlocks(blocks, filter, result);
+                deliverBlocks(Iterators.transform(blocks, Supplier::get), filter, result);
               } finally {
                 decodePermits.release();
               }

@@ -151,9 +151,11 @@ public final class RecordCursor {
   /** Returns copies of the remaining live records, in blocks of about {@code blockBytes}. */
   public Iterator<byte[]> readLiveBlocks(int blockBytes) {
     return new AbstractIterator<>() {
+      private final RecordBuffer records = new RecordBuffer(0);
+
       @Override
       protected byte @Nullable [] computeNext() {
-        var records = new RecordBuffer(blockBytes);
+        records.clear();
         while (records.getSize() < blockBytes && advanceLiveRecord()) {
           records.addRecord(block, offset);
         }

@@ -10,6 +10,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.catalog.Backup;
 import io.tidemark.restore.TestBackup;
@@ -99,7 +100,8 @@ class StateStreamTest {
 
   private void exportState(KeyRanges ranges) {
     var point = new RecoveryPoint(backup.openBackup(), checkpointTs, ranges);
-    new StateStream<List<Change>>(point, SortResources.forProcess(), page -> page, rows::addAll)
+    new StateStream<List<Change>>(
+            point, SortResources.forProcess(), Records::decodeChanges, rows::addAll)
         .exportState(/* minStreamedBytes= */ 1, /* sliceBytes= */ 1, fractions::add);
   }
 }

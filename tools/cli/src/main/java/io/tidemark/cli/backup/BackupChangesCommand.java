@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,13 +56,6 @@ final class BackupChangesCommand extends BaseCommand {
 
   private record Write(
       @JsonTimestamp long commitTs, String commitTime, String key, @Nullable String value) {}
-
-  private record Merge(
-      @JsonTimestamp long commitTs,
-      String commitTime,
-      String key,
-      String mergeOperator,
-      @Nullable String operand) {}
 
   /** A null {@code endKey} is the end of the key space. */
   private record DeletedRange(
@@ -138,7 +130,7 @@ final class BackupChangesCommand extends BaseCommand {
   @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
   private final Supplier<JsonLines> pendingLines =
-      Suppliers.memoize(() -> new JsonLines(rangeOptions.getEncoding()));
+      Suppliers.memoize(() -> new JsonLines(rangeOptions.getEncoding(), MAX_PENDING_BYTES));
 
   @Override
   protected void execute() {
@@ -216,9 +208,6 @@ final class BackupChangesCommand extends BaseCommand {
     Optional<ChangeCounter> counter =
         Optional.ofNullable(countInterval)
             .map(interval -> new ChangeCounter(interval, this::printJsonLine));
-    Consumer<Change> consumer = counter.isPresent() ? counter.get()::addChange : this::printWrite;
-    Consumer<RangeDelete> deleteConsumer =
-        counter.isPresent() ? counter.get()::addRangeDelete : this::printRangeDelete;
     // For the latest provable time, damage in a child repeats the read after its ancestors' output.
     Set<BackupLayout> finished = new HashSet<>();
     try (ObjectStore store = backupOptions.openStore()) {
@@ -232,7 +221,7 @@ final class BackupChangesCommand extends BaseCommand {
             for (HistoryPeriod period :
                 backupOptions.listPeriods(point.backup(), fromTs, point.timestamp())) {
               if (!finished.contains(period.backup().layout())) {
-                readChanges(period, point.ranges(), consumer, deleteConsumer);
+                readChanges(period, point.ranges(), counter);
                 finished.add(period.backup().layout());
               }
             }
@@ -243,10 +232,7 @@ final class BackupChangesCommand extends BaseCommand {
   }
 
   private void readChanges(
-      HistoryPeriod period,
-      KeyRanges ranges,
-      Consumer<Change> consumer,
-      Consumer<RangeDelete> deleteConsumer) {
+      HistoryPeriod period, KeyRanges ranges, Optional<ChangeCounter> counter) {
     printProgress(
         "Listing the writes of incarnation %s up to %s"
             .formatted(period.backup().layout().incarnation(), Timestamps.format(period.toTs())));
@@ -258,33 +244,33 @@ final class BackupChangesCommand extends BaseCommand {
           ranges,
           (change, previous) ->
               printJsonLine(new Replacement(formatWrite(change), formatValue(previous))));
+    } else if (counter.isPresent()) {
+      reader.exportChanges(
+          period.fromTs(),
+          period.toTs(),
+          ranges,
+          counter.get()::addChange,
+          counter.get()::addRangeDelete);
     } else {
-      try {
-        reader.exportChanges(period.fromTs(), period.toTs(), ranges, consumer, deleteConsumer);
-      } finally {
-        printPendingLines();
-      }
+      reader.exportChangePages(
+          period.fromTs(),
+          period.toTs(),
+          ranges,
+          writes -> JsonLines.ofWrites(writes, rangeOptions.getEncoding()),
+          this::printLines,
+          this::printRangeDelete);
     }
   }
 
   private void printWrite(Change change) {
-    String operator = change.mergeOperator();
-    if (operator == null) {
-      pendingLines.get().addWrite(change);
-      if (pendingLines.get().getSizeBytes() >= MAX_PENDING_BYTES) {
-        printPendingLines();
-      }
-      return;
+    pendingLines.get().addWrite(change);
+    if (pendingLines.get().getSizeBytes() >= MAX_PENDING_BYTES) {
+      printPendingLines();
     }
-    printPendingLines();
-    Write write = formatWrite(change);
-    printJsonLine(
-        new Merge(write.commitTs(), write.commitTime(), write.key(), operator, write.value()));
   }
 
   private void printPendingLines() {
-    getOut().write(pendingLines.get().takeText());
-    checkOutput();
+    printLines(pendingLines.get());
   }
 
   private void printRangeDelete(RangeDelete delete) {

@@ -2,11 +2,12 @@ package io.tidemark.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.api.Change;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.LogicalState;
+import io.tidemark.archive.format.Records;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.JsonLines;
 import io.tidemark.cli.option.Encoding;
@@ -18,9 +19,9 @@ import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.read.StateStream;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.storage.ObjectStore;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -37,6 +38,8 @@ import picocli.CommandLine.Option;
       "  tidemark export --storage file:///mnt/copy --task payments --to -1h --prefix account/"
     })
 public final class ExportCommand extends BaseCommand {
+  private record Page(JsonLines lines, StateChecksum checksum) {}
+
   @Mixin private BackupOptions backupOptions;
 
   @Option(
@@ -82,12 +85,14 @@ public final class ExportCommand extends BaseCommand {
                 Timestamps.format(logical.map(LogicalPoint::point).orElse(point).timestamp()),
                 point.backup().layout().incarnation()));
     var hasOutput = new AtomicBoolean();
-    Function<List<Change>, String> formatPage = page -> formatLines(page, encoding);
-    Consumer<String> printLines =
-        lines -> {
+    var checksum = new AtomicReference<>(StateChecksum.EMPTY);
+    Function<byte[], Page> formatPage =
+        rows -> new Page(JsonLines.ofPairs(rows, encoding), Records.computeChecksum(rows));
+    Consumer<Page> printPage =
+        page -> {
           hasOutput.set(true);
-          getOut().write(lines);
-          checkOutput();
+          printLines(page.lines());
+          checksum.accumulateAndGet(page.checksum(), StateChecksum::plus);
         };
     try {
       if (logical.isPresent()) {
@@ -99,25 +104,27 @@ public final class ExportCommand extends BaseCommand {
                     rows.stream()
                         .map(row -> state.formatRow(row) + "\n")
                         .collect(Collectors.joining()),
-                printLines);
-      } else if (target instanceof RecoveryTarget.LatestProvable) {
+                lines -> {
+                  hasOutput.set(true);
+                  getOut().write(lines);
+                  checkOutput();
+                });
+        return;
+      }
+      if (target instanceof RecoveryTarget.LatestProvable) {
         // Damage lowers that time, which is possible only before any output.
         new BackupReader(point.backup(), resources)
-            .exportState(point.timestamp(), point.ranges(), formatPage, printLines);
+            .exportPages(point.timestamp(), point.ranges(), formatPage, printPage);
       } else {
         var progress = new ProgressEstimate("Exported", this::printProgress);
-        new StateStream<>(point, resources, formatPage, printLines)
+        new StateStream<>(point, resources, formatPage, printPage)
             .exportState(progress::reportFraction);
       }
+      StateChecksum total = requireNonNull(checksum.get());
+      printProgress("Exported %,d keys. Checksum: %s".formatted(total.keyCount(), total));
     } catch (DamagedBackupException e) {
       // This type prevents a second read, which would append to the output.
       throw hasOutput.get() ? new DamagedBackupException(requireNonNull(e.getMessage())) : e;
     }
-  }
-
-  private static String formatLines(List<Change> changes, Encoding encoding) {
-    var lines = new JsonLines(encoding);
-    changes.forEach(change -> lines.addPair(change.key(), requireNonNull(change.value())));
-    return lines.takeText();
   }
 }

@@ -72,6 +72,12 @@ public abstract class BaseCommand implements Callable<Integer> {
     }
   }
 
+  /** Prints and removes {@code lines}, and throws as {@link #checkOutput} does. */
+  protected final void printLines(JsonLines lines) {
+    lines.drainLines(getOut());
+    checkOutput();
+  }
+
   /** Flushes standard output, and throws if it is closed or its disk is full. */
   protected final void checkOutput() {
     if (getOut().checkError()) {

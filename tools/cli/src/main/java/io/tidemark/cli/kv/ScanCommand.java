@@ -1,7 +1,7 @@
 package io.tidemark.cli.kv;
 
 import io.tidemark.api.KeyRanges;
-import io.tidemark.cli.command.KeyValueDocument;
+import io.tidemark.cli.command.JsonLines;
 import io.tidemark.cli.option.Encoding;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.client.KeyValue;
@@ -17,6 +17,8 @@ import picocli.CommandLine.Mixin;
     footer = {"  tidemark kv scan --prefix user/", "  tidemark kv scan --range a..m --at -1m"})
 final class ScanCommand extends ClientCommand {
 
+  private static final int MAX_PENDING_BYTES = 64 << 10;
+
   @Mixin private ReadTimeOption at;
   @Mixin private RangeOptions rangeOptions;
 
@@ -25,9 +27,17 @@ final class ScanCommand extends ClientCommand {
     Encoding encoding = rangeOptions.getEncoding();
     KeyRanges ranges = rangeOptions.getRanges();
     Iterator<KeyValue> pairs = at.openSnapshot(client).scan(ranges).iterator();
-    while (pairs.hasNext()) {
-      KeyValue pair = pairs.next();
-      printJsonLine(KeyValueDocument.of(pair.key(), pair.value(), encoding));
+    var lines = new JsonLines(encoding, MAX_PENDING_BYTES);
+    try {
+      while (pairs.hasNext()) {
+        KeyValue pair = pairs.next();
+        lines.addPair(pair.key(), pair.value());
+        if (lines.getSizeBytes() >= MAX_PENDING_BYTES) {
+          printLines(lines);
+        }
+      }
+    } finally {
+      lines.drainLines(getOut());
     }
   }
 }

@@ -29,9 +29,7 @@ public enum Encoding {
     @Override
     public byte[] formatUtf8(byte[] bytes) {
       if (!Utf8.isWellFormed(bytes)) {
-        throw new InvalidInputException(
-            "a key or value is not valid UTF-8; use --encoding hex: "
-                + abbreviateText(HEX.formatBytes(bytes)));
+        throw createUtf8Error(bytes);
       }
       return bytes;
     }
@@ -60,6 +58,12 @@ public enum Encoding {
 
   /** Returns the text form in UTF-8, which may be {@code bytes} itself. */
   public abstract byte[] formatUtf8(byte[] bytes);
+
+  public static InvalidInputException createUtf8Error(byte[] bytes) {
+    return new InvalidInputException(
+        "a key or value is not valid UTF-8; use --encoding hex: "
+            + abbreviateText(HEX.formatBytes(bytes)));
+  }
 
   public String formatBytes(byte[] bytes) {
     return new String(formatUtf8(bytes), UTF_8);
