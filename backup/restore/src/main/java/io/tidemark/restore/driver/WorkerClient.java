@@ -3,8 +3,6 @@ package io.tidemark.restore.driver;
 import io.grpc.Channel;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
-import io.tidemark.api.DamagedBackupException;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.restore.proto.GetCpuTimeRequest;
@@ -49,7 +47,7 @@ final class WorkerClient implements AutoCloseable {
       this.session = response.join();
     } catch (RuntimeException e) {
       sessionContext.close();
-      throw translateFailure(node, e);
+      throw RpcErrors.fromNodeFailure(node.getName(), e);
     }
   }
 
@@ -102,18 +100,8 @@ final class WorkerClient implements AutoCloseable {
     try {
       return rpc.apply(RestoreWorkerGrpc.newBlockingStub(channel).withDeadlineAfter(CALL_TIMEOUT));
     } catch (RuntimeException e) {
-      throw translateFailure(node, e);
+      throw RpcErrors.fromNodeFailure(node.getName(), e);
     }
-  }
-
-  private static TidemarkException translateFailure(NodeAddress node, RuntimeException cause) {
-    TidemarkException failure = RpcErrors.fromThrowable(cause);
-    String message = "node %s: %s".formatted(node.getName(), failure.getMessage());
-    return switch (failure) {
-      case UnavailableException _ -> new UnavailableException(message, cause);
-      case DamagedBackupException _ -> failure;
-      default -> new TidemarkException(message, cause);
-    };
   }
 
   /** Ends the session, which frees its temporary files and fails its running calls. */

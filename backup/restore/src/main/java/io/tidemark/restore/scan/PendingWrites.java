@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The records, stored locks and decisions that a {@link LogTail} has read ahead of its resolved
+ * The records, stored locks and decisions that a {@link TailBuffer} has read ahead of its resolved
  * time. It has no I/O. Thread-safe.
  *
  * <p>A write up to a proven time lacks its record only if a watermark at or after that time passed
@@ -90,9 +90,13 @@ final class PendingWrites {
       }
     }
     if (input.hasDecisions()) {
-      decisions.add(new Decisions(input.getDecisions(), segment.getDecisions().getMaxCommitTs()));
-      sizeBytes += input.getDecisions().getSerializedSize();
+      addDecisions(input.getDecisions(), segment.getDecisions().getMaxCommitTs());
     }
+  }
+
+  synchronized void addDecisions(DecisionBlock block, long maxCommitTs) {
+    decisions.add(new Decisions(block, maxCommitTs));
+    sizeBytes += block.getSerializedSize();
   }
 
   /**

@@ -1,165 +1,178 @@
 package io.tidemark.restore.standby;
 
-import com.google.common.collect.AbstractIterator;
-import io.tidemark.api.Change;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.KeyRange;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.RangeDelete;
-import io.tidemark.api.source.VersionRecords;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
-import io.tidemark.archive.format.RecordBuffer;
-import io.tidemark.archive.format.Records;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.catalog.Backup;
-import io.tidemark.restore.read.BackupReader;
-import io.tidemark.restore.scan.LogTail;
-import io.tidemark.restore.sort.ExternalSorter;
-import io.tidemark.restore.sort.RecordCursor;
-import io.tidemark.restore.sort.SortResources;
-import io.tidemark.restore.sort.VersionPolicy;
-import java.util.Iterator;
+import io.tidemark.catalog.RecentLogs;
+import io.tidemark.restore.scan.TailProof;
+import io.tidemark.restore.sort.KeySample;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the writes of one incarnation in key order, one published and proven period at a time.
- * After a failure it must be closed. Not thread-safe.
+ * Has a standby's workers read one incarnation, one published and proven period at a time. After a
+ * failure it must be closed or {@linkplain #restartAt restarted}. Not thread-safe.
  */
 final class PeriodReader implements AutoCloseable {
-  /** Receives a proven period. {@code changes} are ordered by key, and then oldest first. */
-  interface PeriodConsumer {
-    void acceptPeriod(long afterTs, long untilTs, Iterator<Change> changes);
-  }
+  /** A log with fewer files is divided among the workers by its blocks. */
+  private static final int MIN_SAMPLED_FILES = 64;
 
   private final Supplier<Backup> backupOpener;
+  private final Supplier<StandbyWorkers> workersOpener;
   private final KeyRanges ranges;
-  private final SortResources resources;
   private long resolvedTs;
-  private @Nullable LogTail tail;
+  private @Nullable TailProof tail;
+  private @Nullable StandbyWorkers workers;
 
   PeriodReader(
-      Supplier<Backup> backupOpener, KeyRanges ranges, long afterTs, SortResources resources) {
+      Supplier<Backup> backupOpener,
+      Supplier<StandbyWorkers> workersOpener,
+      KeyRanges ranges,
+      long afterTs) {
     this.backupOpener = backupOpener;
+    this.workersOpener = workersOpener;
     this.ranges = ranges;
     this.resolvedTs = afterTs;
-    this.resources = resources;
   }
 
   long getResolvedTs() {
     return resolvedTs;
   }
 
-  /** Delivers a period that ends after the resolved time, and at or before {@code limitTs}. */
-  void readNextPeriod(Checkpoint checkpoint, long limitTs, PeriodConsumer consumer) {
+  /** Returns the workers that hold the last period. */
+  StandbyWorkers getWorkers() {
+    if (workers == null) {
+      workers = workersOpener.get();
+    }
+    return workers;
+  }
+
+  /** Goes on after {@code afterTs} with new workers. It keeps the proof, which is slow to build. */
+  void restartAt(long afterTs) {
+    closeWorkers();
+    resolvedTs = afterTs;
+    if (tail != null && !tail.tryRewind(afterTs)) {
+      tail = null;
+    }
+  }
+
+  /**
+   * Prepares a period that ends after the resolved time, and at or before {@code limitTs}.
+   *
+   * @param awaitApplied returns once the previous period has been applied. The one before it must
+   *     have been applied already.
+   */
+  StandbyWorkers.Period readNextPeriod(Checkpoint checkpoint, long limitTs, Runnable awaitApplied) {
+    StandbyWorkers.Period period =
+        readWithoutScan(checkpoint, limitTs)
+            .orElseGet(
+                () -> {
+                  awaitApplied.run();
+                  if (tail != null) {
+                    close(); // The workers have what the tail has read ahead.
+                  }
+                  return scanPeriod(limitTs);
+                });
+    resolvedTs = period.untilTs();
+    return period;
+  }
+
+  private Optional<StandbyWorkers.Period> readWithoutScan(Checkpoint checkpoint, long limitTs) {
     TaskDescriptor task = checkpoint.task();
     if (resolvedTs < task.startTs()
         && task.parent().filter(parent -> parent.restoredTs() <= resolvedTs).isPresent()) {
       // The state does not change from the restored time until the child's start.
-      deliverPeriod(
-          new RecordCursor(List.of(), VersionPolicy.ALL),
-          Math.min(task.startTs(), limitTs),
-          consumer);
-      return;
+      return Optional.of(
+          getWorkers().createEmptyPeriod(resolvedTs, Math.min(task.startTs(), limitTs)));
     }
     if (tail == null) {
       tail = backupOpener.get().readWithCurrentWindow(this::openTail).orElse(null);
     }
-    Optional<LogTail.Period> period =
-        tail == null
-            ? Optional.empty()
-            : tail.readNextPeriod(checkpoint.publication().orElseThrow(), limitTs);
-    if (period.isEmpty()) {
-      close();
-      scanPeriod(limitTs, consumer);
-      return;
+    if (tail == null) {
+      return Optional.empty();
     }
-    checkNoRangeDeletes(period.get().rangeDeletes());
-    List<Iterator<byte[]>> blocks =
-        period.get().blocks().stream()
-            .map(block -> List.of(invertTimestamps(block)).iterator())
-            .toList();
-    deliverPeriod(new RecordCursor(blocks, VersionPolicy.ALL), period.get().untilTs(), consumer);
+    return tail.proveNextPeriod(getWorkers(), checkpoint.publication().orElseThrow(), limitTs)
+        .flatMap(
+            period -> {
+              checkNoRangeDeletes(period.rangeDeletes());
+              return getWorkers().sealPeriod(resolvedTs, period.untilTs());
+            });
   }
 
-  /** Returns empty while the next writes are in a compacted log. */
-  private Optional<LogTail> openTail(Backup backup) {
-    checkHistory(backup);
-    return resolvedTs < backup.getCompactedTs()
-        ? Optional.empty()
-        : Optional.of(new LogTail(backup, ranges, resolvedTs, resources));
+  /** Returns empty while the next writes are in a compacted or recent log, which needs no proof. */
+  private Optional<TailProof> openTail(Backup backup) {
+    checkHistory(backup, resolvedTs);
+    Backup view = RecentLogs.appendLogs(backup, Long.MAX_VALUE);
+    if (resolvedTs < view.getCompactedTs()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(new TailProof(view, ranges, resolvedTs));
+    } catch (DamagedBackupException _) {
+      return Optional.of(new TailProof(backup, ranges, resolvedTs)); // Recent logs are optional.
+    }
   }
 
-  private void checkHistory(Backup backup) {
-    if (resolvedTs < backup.getEarliestTs()) {
+  static void checkHistory(Backup backup, long afterTs) {
+    if (afterTs < backup.getEarliestTs()) {
       throw StandbyBlockedException.forMissingSeed(
           "the standby needs the writes after %s, and the backup begins at %s"
-              .formatted(Timestamps.format(resolvedTs), Timestamps.format(backup.getEarliestTs())));
+              .formatted(Timestamps.format(afterTs), Timestamps.format(backup.getEarliestTs())));
     }
   }
 
-  /** Reads up to the end of one compacted log, or to {@code limitTs}. It can spill to disk. */
-  private void scanPeriod(long limitTs, PeriodConsumer consumer) {
+  /** Reads up to the end of one log. Without one, a single worker reads up to {@code limitTs}. */
+  private StandbyWorkers.Period scanPeriod(long limitTs) {
     Backup backup = backupOpener.get();
-    checkHistory(backup);
-    long untilTs =
-        backup.window().getCompactedLogsList().stream()
-            .mapToLong(CompactedLogEntry::getUntilTs)
-            .filter(logEndTs -> logEndTs > resolvedTs)
-            .reduce(limitTs, Math::min);
-    try (var sorter = new ExternalSorter(resources, VersionPolicy.ALL)) {
-      checkNoRangeDeletes(
-          new BackupReader(backup, resources)
-              .scanLog(
-                  resolvedTs,
-                  untilTs,
-                  ranges,
-                  blocks ->
-                      blocks.forEach(
-                          block -> sorter.addSequence(List.of(invertTimestamps(block))))));
-      sorter.finishInput();
-      deliverPeriod(sorter.openCursor(KeyRange.ALL), untilTs, consumer);
+    checkHistory(backup, resolvedTs);
+    Optional<CompactedLogEntry> log =
+        RecentLogs.appendLogs(backup, Long.MAX_VALUE).window().getCompactedLogsList().stream()
+            .filter(entry -> entry.getUntilTs() > resolvedTs)
+            .findFirst();
+    return getWorkers()
+        .scanPeriod(
+            resolvedTs,
+            Math.min(limitTs, log.map(CompactedLogEntry::getUntilTs).orElse(limitTs)),
+            log.map(entry -> sampleLog(backup, entry)).orElse(List.of()));
+  }
+
+  private static List<KeySample> sampleLog(Backup backup, CompactedLogEntry log) {
+    try {
+      List<FileReference> files = backup.readCompactedManifest(log).getFilesList();
+      Stream<RecordSummary> parts =
+          files.size() >= MIN_SAMPLED_FILES
+              ? files.stream().map(FileReference::getRecords)
+              : ConcurrentCalls.mapAll(
+                      files,
+                      MIN_SAMPLED_FILES,
+                      file -> backup.openFile(file).getFooter().getBlocksList())
+                  .stream()
+                  .flatMap(List::stream)
+                  .map(BlockSummary::getRecords);
+      return parts
+          .map(part -> new KeySample(Key.of(part.getFirstKey()), part.getLogicalBytes()))
+          .toList();
+    } catch (DamagedObjectException _) {
+      return List.of(); // The scan names the damage, or reads the segments instead.
     }
   }
 
-  private void deliverPeriod(RecordCursor cursor, long untilTs, PeriodConsumer consumer) {
-    consumer.acceptPeriod(
-        resolvedTs,
-        untilTs,
-        new AbstractIterator<>() {
-          @Override
-          protected @Nullable Change computeNext() {
-            return cursor.advanceRecord() ? invertTimestamp(cursor.decodeChange()) : endOfData();
-          }
-        });
-    resolvedTs = untilTs;
-  }
-
-  /**
-   * A merge puts the newest version of a key first. With inverted timestamps it gives the oldest
-   * first, without holding all versions of a key in memory.
-   */
-  private static byte[] invertTimestamps(byte[] block) {
-    var inverted = new RecordBuffer(block.length);
-    Records.decodeChanges(block).stream()
-        .map(PeriodReader::invertTimestamp)
-        .sorted(Change.STORAGE_ORDER)
-        .forEachOrdered(inverted::addChange);
-    return inverted.toByteArray();
-  }
-
-  private static Change invertTimestamp(Change change) {
-    if (change.mergeOperator() != null || VersionRecords.isVersionRecord(change)) {
-      throw createUnsupportedSourceException();
-    }
-    return new Change(change.key(), Long.MAX_VALUE - change.commitTs(), change.value());
-  }
-
-  private static void checkNoRangeDeletes(List<RangeDelete> rangeDeletes) {
+  static void checkNoRangeDeletes(List<RangeDelete> rangeDeletes) {
     if (!rangeDeletes.isEmpty()) {
       throw createUnsupportedSourceException();
     }
@@ -170,11 +183,16 @@ final class PeriodReader implements AutoCloseable {
         "a standby follows only the backup of a Tidemark cluster, and an adapter has written this one");
   }
 
+  private void closeWorkers() {
+    if (workers != null) {
+      workers.close();
+      workers = null;
+    }
+  }
+
   @Override
   public void close() {
-    if (tail != null) {
-      tail.close();
-      tail = null;
-    }
+    tail = null;
+    closeWorkers();
   }
 }

@@ -37,9 +37,12 @@ record StandbyBackup(ObjectStore store, BackupLocation location, Encryption encr
   }
 
   static StandbyBackup open(StandbyRecord record, String storageUrl) {
-    StandbySpec spec = record.spec();
+    return open(record.spec(), record.incarnation(), storageUrl);
+  }
+
+  static StandbyBackup open(StandbySpec spec, IncarnationId incarnation, String storageUrl) {
     Encryption encryption = Encryption.load(spec.getKeysetFile());
-    var layout = new BackupLayout(spec.task(), record.incarnation());
+    var layout = new BackupLayout(spec.task(), incarnation);
     return new StandbyBackup(
         ObjectStores.open(storageUrl),
         new BackupLocation(storageUrl, layout, spec.getKeysetFile()),

@@ -1,13 +1,9 @@
 package io.tidemark.restore.standby;
 
 import com.google.common.util.concurrent.RateLimiter;
-import io.prometheus.metrics.core.metrics.Counter;
-import io.tidemark.api.Change;
+import io.prometheus.metrics.core.metrics.Summary;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
-import io.tidemark.api.Key;
-import io.tidemark.api.KeyRange;
-import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.restore.StandbyStore;
@@ -17,32 +13,31 @@ import io.tidemark.catalog.Backup;
 import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbyRecord.Reason;
 import io.tidemark.registry.standby.StandbyRegistry;
-import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.concurrent.Futures;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /**
  * Applies the periods of one incarnation to a seeded standby. It starts from the times that the
- * groups have reached, and several may run at once. After a failure it must be closed. Not
+ * groups have reached, and several may run at once. It reads a period while the workers apply the
+ * previous one. After a failure it must be closed or {@linkplain #tryRestart restarted}. Not
  * thread-safe.
  */
 final class StandbyFollower implements AutoCloseable {
-  /** The writes in memory, which the groups store in parallel. */
-  private static final long MAX_BATCH_BYTES = 16 << 20;
-
-  private static final int CHANGE_OVERHEAD_BYTES = 128;
-
   /** A healthy source publishes at least this often. */
   private static final Duration MAX_CHECKPOINT_AGE = Duration.ofSeconds(30);
 
-  private static final Counter RECORDS =
-      Counter.builder()
-          .name("tidemark_standby_written_records_total")
-          .help("Records that this node has read from a backup and written to the standby.")
+  private static final Summary STAGE_SECONDS =
+      Summary.builder()
+          .name("tidemark_standby_stage_seconds")
+          .help("Time to read and prove a period of the standby, and to apply it.")
+          .labelNames("stage")
           .register();
 
   private final StandbyStore target;
@@ -52,21 +47,43 @@ final class StandbyFollower implements AutoCloseable {
   private final PeriodReader reader;
   private final RateLimiter listingLimiter = RateLimiter.create(/* permitsPerSecond= */ 0.1);
 
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private Future<?> application = CompletableFuture.completedFuture(null);
+
+  /** Whether a period has been applied since the start or the last restart. */
+  private boolean hasApplied;
+
+  private boolean needsRestart;
+
   StandbyFollower(
       StandbyStore target,
       StandbyRegistry registry,
       StandbyRecord record,
-      SortResources resources) {
+      Supplier<StandbyWorkers> workersOpener) {
     this.target = target;
     this.registry = registry;
     standby = record.spec().toStandby();
+    long writtenTs = publishWrittenTs();
+    backup = StandbyBackup.open(record);
+    reader = new PeriodReader(backup::openBackup, workersOpener, standby.ranges(), writtenTs);
+  }
+
+  private long publishWrittenTs() {
     long writtenTs = target.readWrittenTimes(standby).minTs();
     if (writtenTs == 0) {
       throw StandbyBlockedException.forMissingSeed("a group has lost ranges of the standby");
     }
     publishAppliedTs(writtenTs);
-    backup = StandbyBackup.open(record);
-    reader = new PeriodReader(backup::openBackup, standby.ranges(), writtenTs, resources);
+    return writtenTs;
+  }
+
+  /** Goes on with new workers, or returns false if the last ones have applied nothing. */
+  boolean tryRestart() {
+    application.cancel(/* mayInterruptIfRunning= */ true);
+    application = CompletableFuture.completedFuture(null);
+    needsRestart = hasApplied;
+    hasApplied = false;
+    return needsRestart;
   }
 
   boolean isReading(StandbyRecord record) {
@@ -74,8 +91,12 @@ final class StandbyFollower implements AutoCloseable {
         && record.incarnation().equals(backup.location().layout().incarnation());
   }
 
-  /** Applies one period, and returns whether another one is published already. */
+  /** Begins to apply one period, and returns whether another one is published already. */
   boolean applyNextPeriod(StandbyRecord record) {
+    if (needsRestart) {
+      needsRestart = false;
+      reader.restartAt(publishWrittenTs());
+    }
     Checkpoint checkpoint = backup.readCheckpoint();
     long endTs = findHistoryEndTs(record, checkpoint);
     long limitTs =
@@ -83,10 +104,19 @@ final class StandbyFollower implements AutoCloseable {
             ? record.selectLimitTs(endTs, target.fetchTimestamp())
             : endTs;
     if (limitTs <= reader.getResolvedTs()) {
+      awaitApplication();
       checkIdleState(record, checkpoint);
       return false;
     }
-    reader.readNextPeriod(checkpoint, limitTs, this::applyPeriod);
+    StandbyWorkers.Period period =
+        timeStage("read", () -> reader.readNextPeriod(checkpoint, limitTs, this::awaitApplication));
+    awaitApplication();
+    StandbyWorkers workers = reader.getWorkers();
+    application = executor.submit(() -> timeStage("apply", () -> applyPeriod(workers, period)));
+    if (!hasApplied) {
+      awaitApplication(); // Otherwise a follower that can apply nothing would seem to succeed.
+      hasApplied = true;
+    }
     return reader.getResolvedTs() < limitTs;
   }
 
@@ -99,7 +129,8 @@ final class StandbyFollower implements AutoCloseable {
         || successor.get().equals(record.spec().deriveChildId())) {
       return checkpoint.getBaselineTs();
     }
-    long baseTs = readBaseTs(successor.get(), checkpoint.getIncarnation());
+    awaitApplication();
+ long baseTs = readBaseTs(successor.get(), checkpoint.getIncarnation());
     if (baseTs < record.assignedTs()) {
       throw StandbyBlockedException.forMissingSeed(
           "incarnation %s continues the backup from %s, and the standby has later writes"
@@ -154,52 +185,24 @@ final class StandbyFollower implements AutoCloseable {
     }
   }
 
-  private void applyPeriod(long afterTs, long untilTs, Iterator<Change> changes) {
+  private void awaitApplication() {
+    var _ = Futures.awaitResult(application);
+  }
+
+  private static <T> T timeStage(String stage, Supplier<T> work) {
+    return STAGE_SECONDS.labelValues(stage).time(work);
+  }
+
+  private long applyPeriod(StandbyWorkers workers, StandbyWorkers.Period period) {
+    long untilTs = period.untilTs();
     if (registry.updateRecord(standby.id(), stored -> stored.assignPeriod(untilTs)).assignedTs()
         < untilTs) {
       throw new UnavailableException(
           "the standby ends before the period up to " + Timestamps.format(untilTs));
     }
-    KeyRanges remaining = standby.ranges();
-    List<Change> batch = new ArrayList<>();
-    long batchBytes = 0;
-    while (changes.hasNext()) {
-      Change change = changes.next();
-      if (batchBytes >= MAX_BATCH_BYTES) {
-        // The key of change can have versions in both batches, so its range completes later.
-        int splitIndex = findFirstVersion(batch, change.key());
-        KeyRanges rest = remaining.intersect(new KeyRange(change.key(), Key.MAXIMUM));
-        writeBatch(remaining.subtract(rest), afterTs, untilTs, batch.subList(0, splitIndex));
-        if (splitIndex < batch.size()) {
-          writeBatch(
-              KeyRanges.of(KeyRange.ofKey(change.key())),
-              afterTs,
-              afterTs,
-              batch.subList(splitIndex, batch.size()));
-        }
-        remaining = rest;
-        batch = new ArrayList<>();
-        batchBytes = 0;
-      }
-      batch.add(change);
-      batchBytes += change.getLogicalBytes() + CHANGE_OVERHEAD_BYTES;
-    }
-    writeBatch(remaining, afterTs, untilTs, batch);
+    workers.applyPeriod(period);
     publishAppliedTs(untilTs);
-  }
-
-  /** Returns the index from which {@code batch} has only versions of {@code key}. */
-  private static int findFirstVersion(List<Change> batch, Key key) {
-    int index = batch.size();
-    while (index > 0 && batch.get(index - 1).key().equals(key)) {
-      index--;
-    }
-    return index;
-  }
-
-  private void writeBatch(KeyRanges ranges, long afterTs, long untilTs, List<Change> changes) {
-    target.writeChanges(standby, new StandbyStore.Batch(ranges, afterTs, untilTs, changes));
-    RECORDS.inc(changes.size());
+    return untilTs;
   }
 
   /** The groups come first, so that a read sees every time that the status has shown. */
@@ -210,6 +213,7 @@ final class StandbyFollower implements AutoCloseable {
 
   @Override
   public void close() {
+    executor.shutdownNow();
     reader.close();
     backup.close();
   }

@@ -1,23 +1,29 @@
 package io.tidemark.restore.standby;
 
+import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbyRegistry;
 import io.tidemark.registry.task.TaskRegistry;
+import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.runtime.rpc.Role;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a node a candidate to read the backup while its cluster has a standby. The election only
- * avoids duplicate work: the writes of a deposed reader are harmless.
+ * Makes a node a worker, and a candidate to read the backup, while its cluster has a standby. The
+ * election only avoids duplicate work: the writes of a deposed reader are harmless.
  */
 public final class StandbyService implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -26,6 +32,8 @@ public final class StandbyService implements AutoCloseable {
   private final MetadataClient metadata;
   private final Supplier<StandbyStore> targetOpener;
   private final BooleanSupplier isEligible;
+  private final SortResources resources;
+  private final StandbyWorkerService worker;
   private final PeriodicTask candidacyTask;
   private @Nullable Candidate candidate;
 
@@ -39,12 +47,22 @@ public final class StandbyService implements AutoCloseable {
     this.metadata = metadata;
     this.targetOpener = targetOpener;
     this.isEligible = isEligible;
+    resources =
+        SortResources.forProcess(context.getDataDirectory().resolve("standby"))
+            .withDiskReserve(context.getDiskReserve());
+    worker =
+        new StandbyWorkerService(
+            context.getName(), context.getChannelPool()::getChannel, targetOpener, resources);
+    context.getRpcServer().addService(worker, Role.ADMIN);
     candidacyTask = PeriodicTask.start("standby-candidacy", CHECK_INTERVAL, this::updateCandidacy);
     TaskRegistry.of(metadata).addListener(candidacyTask::requestRun);
   }
 
   private void updateCandidacy() {
     boolean hasStandby = TaskRegistry.of(metadata).getCachedState().findStandby().isPresent();
+    if (!hasStandby) {
+      worker.releaseResources();
+    }
     if (!hasStandby || !isEligible.getAsBoolean()) {
       leaveElection();
     } else if (candidate == null) {
@@ -55,6 +73,26 @@ public final class StandbyService implements AutoCloseable {
               metadata.getElection(StandbyRegistry.ELECTION_NAME),
               new TermListener());
     }
+  }
+
+  private StandbyWorkers openWorkers(StandbyRecord record) {
+    Set<String> liveNames = metadata.getMembership().readLiveNames();
+    List<NodeAddress> nodes =
+        metadata.getMembership().readMembers(MemberRole.NODE).stream()
+            .filter(member -> liveNames.contains(member.name()))
+            .map(
+                member ->
+                    NodeAddress.newBuilder()
+                        .setName(member.name())
+                        .setAddress(member.address())
+                        .build())
+            .toList();
+    return new StandbyWorkers(
+        nodes,
+        context.getChannelPool()::getChannel,
+        record.spec(),
+        record.incarnation(),
+        resources);
   }
 
   private void leaveElection() {
@@ -68,6 +106,7 @@ public final class StandbyService implements AutoCloseable {
   public void close() {
     candidacyTask.close();
     leaveElection();
+    worker.releaseResources();
   }
 
   private final class TermListener implements ElectionListener {
@@ -76,7 +115,7 @@ public final class StandbyService implements AutoCloseable {
     @Override
     public void startTerm(Term term) {
       StandbyStore target = targetOpener.get();
-      var work = new StandbyTerm(context, metadata, target, term);
+      var work = new StandbyTerm(context, metadata, target, term, StandbyService.this::openWorkers);
       termCloser =
           () -> {
             work.close();

@@ -10,13 +10,13 @@ import io.tidemark.registry.standby.StandbyRecord.Blocker;
 import io.tidemark.registry.standby.StandbyRecord.Phase;
 import io.tidemark.registry.standby.StandbyRecord.Reason;
 import io.tidemark.registry.standby.StandbyRegistry;
-import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,20 +35,23 @@ final class StandbyTerm implements AutoCloseable {
   private final StandbyStore target;
   private final StandbyRegistry registry;
   private final Term term;
-  private final SortResources resources;
+  private final Function<StandbyRecord, StandbyWorkers> workersOpener;
   private final Stopwatch sinceSuccess = Stopwatch.createStarted();
   private final PeriodicTask followTask;
   private final PeriodicTask pinTask;
   private @Nullable StandbyFollower follower;
 
-  StandbyTerm(ServerContext context, MetadataClient metadata, StandbyStore target, Term term) {
+  StandbyTerm(
+      ServerContext context,
+      MetadataClient metadata,
+      StandbyStore target,
+      Term term,
+      Function<StandbyRecord, StandbyWorkers> workersOpener) {
     this.context = context;
     this.target = target;
     this.term = term;
     registry = StandbyRegistry.of(metadata);
-    resources =
-        SortResources.forProcess(context.getDataDirectory().resolve("standby"))
-            .withDiskReserve(context.getDiskReserve());
+    this.workersOpener = workersOpener;
     followTask =
         PeriodicTask.start(
             Thread.ofPlatform().name("standby-follow").daemon(), POLL_INTERVAL, this::advance);
@@ -86,7 +89,7 @@ final class StandbyTerm implements AutoCloseable {
       if (record.phase() == Phase.SEEDING) {
         new StandbySeed(context.getConfig(), target, registry).loadRanges(record);
       }
-      follower = new StandbyFollower(target, registry, record, resources);
+      follower = new StandbyFollower(target, registry, record, () -> workersOpener.apply(record));
     }
     return follower.applyNextPeriod(record);
   }
@@ -96,6 +99,8 @@ final class StandbyTerm implements AutoCloseable {
     Reason reason = StandbyBlockedException.classifyFailure(failure);
     if (reason == Reason.SOURCE_STALLED) {
       sinceSuccess.reset().start();
+    } else if (reason == Reason.UNAVAILABLE && follower != null && follower.tryRestart()) {
+      sinceSuccess.reset().start(); // A worker may have failed, which is no reason to resign.
     } else {
       closeFollower();
     }

@@ -80,6 +80,17 @@ public final class RpcErrors {
     };
   }
 
+  /** As {@link #fromThrowable}, with the name of the node unless the backup is the cause. */
+  public static TidemarkException fromNodeFailure(String nodeName, RuntimeException cause) {
+    TidemarkException failure = fromThrowable(cause);
+    String message = "node %s: %s".formatted(nodeName, failure.getMessage());
+    return switch (failure) {
+      case UnavailableException _ -> new UnavailableException(message, cause);
+      case DamagedBackupException _ -> failure;
+      default -> new TidemarkException(message, cause);
+    };
+  }
+
   /** Returns the status of the outermost expected exception in the chain of {@code failure}. */
   private static Optional<Status> findStatus(Throwable failure) {
     String message = failure.getMessage();
