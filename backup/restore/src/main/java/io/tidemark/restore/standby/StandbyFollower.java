@@ -130,7 +130,7 @@ final class StandbyFollower implements AutoCloseable {
       return checkpoint.getBaselineTs();
     }
     awaitApplication();
- long baseTs = readBaseTs(successor.get(), checkpoint.getIncarnation());
+    long baseTs = readBaseTs(successor.get(), checkpoint.getIncarnation());
     if (baseTs < record.assignedTs()) {
       throw StandbyBlockedException.forMissingSeed(
           "incarnation %s continues the backup from %s, and the standby has later writes"

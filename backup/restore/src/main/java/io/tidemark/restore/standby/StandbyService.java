@@ -52,7 +52,11 @@ public final class StandbyService implements AutoCloseable {
             .withDiskReserve(context.getDiskReserve());
     worker =
         new StandbyWorkerService(
-            context.getName(), context.getChannelPool()::getChannel, targetOpener, resources);
+            context.getName(),
+            context.getChannelPool()::getChannel,
+            (spec, incarnation) -> StandbyBackup.open(spec, incarnation, spec.storageUrl()),
+            targetOpener,
+            resources);
     context.getRpcServer().addService(worker, Role.ADMIN);
     candidacyTask = PeriodicTask.start("standby-candidacy", CHECK_INTERVAL, this::updateCandidacy);
     TaskRegistry.of(metadata).addListener(candidacyTask::requestRun);

@@ -19,6 +19,7 @@ import io.tidemark.restore.proto.StandbyWorkerGrpc;
 import io.tidemark.restore.proto.StandbyWorkerResponse;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class StandbyWorkerService extends StandbyWorkerGrpc.StandbyWorkerImplBase {
   private final String nodeName;
   private final Function<NodeAddress, Channel> getChannel;
+  private final BiFunction<StandbySpec, IncarnationId, StandbyBackup> backupOpener;
   private final Supplier<StandbyStore> targetOpener;
   private final SortResources resources;
 
@@ -42,10 +44,12 @@ final class StandbyWorkerService extends StandbyWorkerGrpc.StandbyWorkerImplBase
   StandbyWorkerService(
       String nodeName,
       Function<NodeAddress, Channel> getChannel,
+      BiFunction<StandbySpec, IncarnationId, StandbyBackup> backupOpener,
       Supplier<StandbyStore> targetOpener,
       SortResources resources) {
     this.nodeName = nodeName;
     this.getChannel = getChannel;
+    this.backupOpener = backupOpener;
     this.targetOpener = targetOpener;
     this.resources = resources;
   }
@@ -61,7 +65,7 @@ final class StandbyWorkerService extends StandbyWorkerGrpc.StandbyWorkerImplBase
     StandbySpec spec = StandbySpec.decodeSettings(request.getStandbySettings().toByteArray());
     var incarnation = new IncarnationId(request.getIncarnation());
     StandbyStore sessionTarget = reserveSession(request.getSessionId());
-    StandbyBackup backup = StandbyBackup.open(spec, incarnation, spec.storageUrl());
+    StandbyBackup backup = backupOpener.apply(spec, incarnation);
     StandbyWorkerSession opened;
     try {
       opened = new StandbyWorkerSession(backup, sessionTarget, spec.toStandby(), resources);

@@ -58,7 +58,9 @@ final class StandbyWorkerSession implements AutoCloseable {
     this.writer = new ShareWriter(target, standby);
     this.resources = resources;
     // The other half is for the sealed periods.
-    var bufferResources = new SortResources(resources.temporaryDirectory(), resources.memoryBytes() / 2, resources.threadCount());
+    var bufferResources =
+        new SortResources(
+            resources.temporaryDirectory(), resources.memoryBytes() / 2, resources.threadCount());
     buffer = new TailBuffer(backup.openBackup(), bufferResources);
   }
 
