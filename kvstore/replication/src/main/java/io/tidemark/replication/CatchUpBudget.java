@@ -1,5 +1,7 @@
 package io.tidemark.replication;
 
+import static io.tidemark.replication.AppendRequests.getLastIndex;
+
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -35,9 +37,5 @@ final class CatchUpBudget {
   synchronized void recordAppend(AppendEntriesRequest request) {
     appends.add(new Append(getLastIndex(request), request.getData().size()));
     unappliedBytes += request.getData().size();
-  }
-
-  private static long getLastIndex(AppendEntriesRequest request) {
-    return request.getPrevLogIndex() + request.getEntriesCount();
   }
 }

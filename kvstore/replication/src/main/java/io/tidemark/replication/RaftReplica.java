@@ -22,8 +22,8 @@ import io.tidemark.replication.rejoin.RejoinGate;
 import io.tidemark.replication.rejoin.RejoinPoller;
 import io.tidemark.replication.rejoin.RejoinRecords;
 import io.tidemark.replication.staging.FileEntry;
-import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.RequestHandler;
+import io.tidemark.runtime.rpc.EventLoops;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final RaftNode node;
   private final AttachmentFiles attachments;
   private final ReplicaListener listener;
-  private final PeerCaller caller;
+  private final AppendBatcher caller;
   private final TrialElection trialElection;
   private final OverrideExecutor lossOverride;
   private final Thread pollThread;
@@ -97,8 +97,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
         new RequestTracker(
             group, () -> findLeader().filter(leader -> !leader.equals(host.localNode())));
     caller =
-        new OutgoingRequests(
-            group, host.streams(), gate, followers, host.config().electionTimeout());
+        new AppendBatcher(
+            new OutgoingRequests(
+                group, host.streams(), gate, followers, host.config().electionTimeout()),
+            this::getMembers,
+            EventLoops.getTimer());
     trialElection = new TrialElection(host, node, caller, directory);
     lossOverride = new OverrideExecutor(group, node, gate, caller, host.config().electionTimeout());
     var poll =
@@ -134,6 +137,15 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
 
   @Override
   public CompletableFuture<R> proposeEntry(ByteString data) {
+    return submitProposal(data, /* isPaced= */ false);
+  }
+
+  @Override
+  public CompletableFuture<R> proposePacedEntry(ByteString data) {
+    return submitProposal(data, /* isPaced= */ true);
+  }
+
+  private CompletableFuture<R> submitProposal(ByteString data, boolean isPaced) {
     return requests.submitRequest(
         result -> {
           if (data.size() > MAX_ENTRY_BYTES) {
@@ -142,8 +154,9 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
                     .formatted(data.size(), MAX_ENTRY_BYTES));
           }
           ByteBuffer buffer = ByteBuffer.wrap(ZeroByteStringHelper.getByteArray(data));
-          node.apply(
-              new Task(buffer, new Proposal<>(result, requests::toException), getLeaderTerm()));
+          long term = getLeaderTerm();
+          caller.recordProposal(result, isPaced);
+          node.apply(new Task(buffer, new Proposal<>(result, requests::toException), term));
         });
   }
 
@@ -298,8 +311,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   @Override
   public CompletableFuture<Void> transferLeadership(String targetNode) {
     var transfer = new LeadershipTransfer(this, node, followers, host.config().electionTimeout());
-    return CompletableFuture.runAsync(
-        () -> transfer.transferTo(targetNode), Thread::startVirtualThread);
+    CompletableFuture<Void> result =
+        CompletableFuture.runAsync(
+            () -> transfer.transferTo(targetNode), Thread::startVirtualThread);
+    caller.suspendBatching(result); // The group refuses writes until the target has every entry.
+    return result;
   }
 
   @Override

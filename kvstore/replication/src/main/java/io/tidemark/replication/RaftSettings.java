@@ -7,6 +7,9 @@ import java.time.Duration;
 
 /** Every SOFAJRaft setting that differs from the default. See journal/raft-cost.md. */
 final class RaftSettings {
+  /** SOFAJRaft sends one more than this to a follower before it waits for a response. */
+  static final int MAX_APPENDS_IN_FLIGHT = 4;
+
   private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
 
   /** Long enough for any group's data. OutgoingRequests detects a lost call sooner. */
@@ -32,7 +35,7 @@ final class RaftSettings {
     options.setDisruptorBufferSize(2048);
     options.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
     // Bounds the memory per follower. Beyond it, entries are batched into fewer messages.
-    options.setMaxReplicatorInflightMsgs(4);
+    options.setMaxReplicatorInflightMsgs(MAX_APPENDS_IN_FLIGHT);
     // A follower keeps each entry in memory until it is applied, and when it catches up, entries
     // arrive faster than that. The limit must exceed what a leader leaves uncommitted.
     options.setMaxLogsInMemoryBytes(

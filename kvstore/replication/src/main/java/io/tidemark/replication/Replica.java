@@ -36,6 +36,12 @@ public interface Replica<R> extends AutoCloseable {
   CompletableFuture<R> proposeEntry(ByteString data);
 
   /**
+   * As {@link #proposeEntry}, for one of a steady series of entries. It costs less and commits
+   * slightly later, because the slower follower receives it together with the next ones.
+   */
+  CompletableFuture<R> proposePacedEntry(ByteString data);
+
+  /**
    * As {@link #proposeEntry}, with a file that the entry only names. It blocks until this node and
    * a quorum have downloaded and synced the file. The other members do so before they append the
    * entry. Needs protocol version 4.

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 
 /** The network threads of this process. Thread-safe. */
@@ -43,6 +44,14 @@ public final class EventLoops {
         var _ = task.await();
       }
     }
+  }
+
+  /**
+   * Returns a thread of the outgoing connections, for timers that usually are canceled and whose
+   * tasks never block. It has a resolution of a millisecond.
+   */
+  public static ScheduledExecutorService getTimer() {
+    return Transport.CHANNEL_EVENT_LOOPS.next();
   }
 
   /** gRPC's default of two threads per core is too many with hundreds of processes per machine. */

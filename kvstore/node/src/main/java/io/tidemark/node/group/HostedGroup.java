@@ -260,9 +260,22 @@ public final class HostedGroup {
     }
     CommandBatch entry = completeEntry(batch.toBuilder());
     long startNanos = System.nanoTime();
-    CompletableFuture<List<CommandResult>> results = replica.proposeEntry(entry.toByteString());
+    CompletableFuture<List<CommandResult>> results =
+        isPaced(batch)
+            ? replica.proposePacedEntry(entry.toByteString())
+            : replica.proposeEntry(entry.toByteString());
     var _ = results.thenRun(() -> loadMeter.recordEntry(entry, System.nanoTime() - startNanos));
     return results;
+  }
+
+  /** The checkpoint waits for a command that is not a client's, and a hot key for an urgent one. */
+  private boolean isPaced(CommandBatch batch) {
+    for (Command command : batch.getCommandsList()) {
+      if (!command.hasKv() || command.getKv().getIsUrgent()) {
+        return false;
+      }
+    }
+    return batcher.findSchedule().isPresent();
   }
 
   private CommandBatch completeEntry(CommandBatch.Builder batch) {
