@@ -11,8 +11,9 @@ import io.tidemark.replication.log.AttachmentFiles;
 import io.tidemark.replication.staging.FileEntry;
 import io.tidemark.replication.staging.StagingArea;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -40,31 +41,43 @@ record AttachmentGate(
     return false;
   }
 
-  private List<FileLocation> listUnlinkedFiles(AppendEntriesRequest request) {
-    List<FileLocation> sources = new ArrayList<>();
+  /** Returns whether {@link #tryAdmitEntries} accesses the disk for {@code request}. */
+  static boolean hasFileEntry(AppendEntriesRequest request) {
+    return !findFileEntries(request).isEmpty();
+  }
+
+  private static Map<LogId, FileEntry> findFileEntries(AppendEntriesRequest request) {
+    Map<LogId, FileEntry> entries = new LinkedHashMap<>();
     long index = request.getPrevLogIndex();
     int offset = 0;
     for (EntryMeta meta : request.getEntriesList()) {
       int endOffset = offset + Math.toIntExact(meta.getDataLen());
-      Optional<FileEntry> entry =
-          FileEntry.parseEntry(request.getData().substring(offset, endOffset));
+      var id = new LogId(++index, meta.getTerm());
+      FileEntry.parseEntry(request.getData().substring(offset, endOffset))
+          .ifPresent(entry -> entries.put(id, entry));
       offset = endOffset;
-      index++;
-      if (entry.isPresent()
-          && index > snapshotLogId.get().getIndex()
-          && !attachments.hasFile(new LogId(index, meta.getTerm()))) {
-        sources.add(
-            FileLocation.newBuilder()
-                .setFile(entry.get().file())
-                .setNode(PeerIds.toNode(PeerId.parsePeer(request.getServerId())))
-                .setEntry(
-                    AttachingEntry.newBuilder()
-                        .setGroup(group.value())
-                        .setIndex(index)
-                        .setTerm(meta.getTerm()))
-                .build());
-      }
     }
+    return entries;
+  }
+
+  private List<FileLocation> listUnlinkedFiles(AppendEntriesRequest request) {
+    List<FileLocation> sources = new ArrayList<>();
+    findFileEntries(request)
+        .forEach(
+            (id, entry) -> {
+              if (id.getIndex() > snapshotLogId.get().getIndex() && !attachments.hasFile(id)) {
+                sources.add(
+                    FileLocation.newBuilder()
+                        .setFile(entry.file())
+                        .setNode(PeerIds.toNode(PeerId.parsePeer(request.getServerId())))
+                        .setEntry(
+                            AttachingEntry.newBuilder()
+                                .setGroup(group.value())
+                                .setIndex(id.getIndex())
+                                .setTerm(id.getTerm()))
+                        .build());
+              }
+            });
     return sources;
   }
 }

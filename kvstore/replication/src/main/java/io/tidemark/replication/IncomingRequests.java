@@ -17,13 +17,19 @@ import io.tidemark.replication.transport.PeerResponse;
 import io.tidemark.replication.transport.RequestHandler;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Passes the requests that the rejoin gate admits to one Raft node, off the network thread. */
+/**
+ * Passes the requests that the rejoin gate admits to one Raft node. The network thread handles only
+ * the small appends that cannot block it.
+ */
 final class IncomingRequests implements RequestHandler {
+  private static final int MAX_DIRECT_APPEND_BYTES = 256 << 10;
+
   private final RaftNode node;
   private final RejoinGate gate;
   private final TrialElection trialElection;
@@ -35,6 +41,8 @@ final class IncomingRequests implements RequestHandler {
 
   /** Keeps pipelined appends in order. Other requests can block for long and run beside it. */
   private final Executor appendExecutor;
+
+  private final AtomicInteger queuedAppendCount = new AtomicInteger();
 
   IncomingRequests(
       RaftNode node,
@@ -63,8 +71,26 @@ final class IncomingRequests implements RequestHandler {
     if (request instanceof InstallSnapshotRequest) {
       unansweredInstall.set(request);
     }
-    (request instanceof AppendEntriesRequest ? appendExecutor : executor)
-        .execute(() -> processRequest(request, responder));
+    Runnable handler = () -> processRequest(request, responder);
+    if (!(request instanceof AppendEntriesRequest append)) {
+      executor.execute(handler);
+    } else if (!isDirectAppend(append) || !node.tryRunWithoutBlocking(append, handler)) {
+      queuedAppendCount.incrementAndGet();
+      appendExecutor.execute(
+          () -> {
+            try {
+              handler.run();
+            } finally {
+              queuedAppendCount.decrementAndGet();
+            }
+          });
+    }
+  }
+
+  private boolean isDirectAppend(AppendEntriesRequest append) {
+    return queuedAppendCount.get() == 0
+        && append.getData().size() <= MAX_DIRECT_APPEND_BYTES
+        && !AttachmentGate.hasFileEntry(append);
   }
 
   /** A candidate must learn the term, or it would never campaign in one that the gate admits. */

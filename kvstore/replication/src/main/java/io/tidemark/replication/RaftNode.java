@@ -50,7 +50,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,11 +75,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   private final ApplyPacer applyPacer = new ApplyPacer();
   private volatile @Nullable CheckedRaftSnapshotStorage snapshotStorage;
 
-  /** Incomplete while {@link #changePeers} runs. */
-  private volatile CompletableFuture<?> changeStart = CompletableFuture.completedFuture(null);
-
-  /** The change of voters that is in progress, if any. */
-  private final AtomicReference<@Nullable VoterChange> voterChange = new AtomicReference<>();
+  private final VoterChanges voterChanges = new VoterChanges();
 
   /** The term in which the node stopped. Empty while it runs, and if it had failed. */
   private volatile OptionalLong finalTerm = OptionalLong.empty();
@@ -97,6 +92,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
     super("group-" + group, PeerIds.toPeerId(host.localNode()));
     nodeId = new NodeId(getGroupId(), PeerIds.toPeerId(host.localNode()));
     setPeerIndex(REJOINING_PEER_INDEX);
+    GroupExecutor.registerGroup(getGroupId());
     this.host = host;
     this.directory = directory;
     this.gate = gate;
@@ -119,9 +115,9 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
     openStorage(snapshots);
     NodeOptions options =
         new TransportNodeOptions(
-            deferResponses(blockCanceledCatchUp(caller)),
+            voterChanges.interceptCalls(caller),
             host.executor(),
-            this::computeCatchUpMargin);
+            () -> voterChanges.computeCatchUpMargin(getLastStoredLogId().getIndex()));
     RaftSettings.configureNode(options, host.config());
     options.setRaftOptions(protocolOptions);
     options.setInitialConf(PeerIds.toConfiguration(members));
@@ -248,49 +244,12 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
                 Set.copyOf(PeerIds.toNodes(voters.getPeers())),
                 Set.copyOf(PeerIds.toNodes(getCurrentConf().getPeers()))),
             getLastStoredLogId().getIndex());
-    if (!voterChange.compareAndSet(null, change)) {
-      done.run(new Status(RaftError.EBUSY, "another change of the voters is in progress"));
-      return;
-    }
-    var start = new CompletableFuture<Void>();
-    changeStart = start;
-    try {
-      super.changePeers(
-          voters,
-          status -> {
-            voterChange.compareAndSet(change, null);
-            done.run(status);
-          });
-    } catch (RuntimeException e) {
-      voterChange.compareAndSet(change, null);
-      throw e;
-    } finally {
-      start.complete(null);
-    }
+    voterChanges.startChange(change, closure -> super.changePeers(voters, closure), done);
   }
 
   /** Returns whether no change of voters is in progress. Otherwise it cancels its catch-up. */
   boolean tryEndVoterChange() {
-    VoterChange change = voterChange.get();
-    if (change != null) {
-      change.cancelCatchUp();
-    }
-    return change == null;
-  }
-
-  private int computeCatchUpMargin() {
-    VoterChange change = voterChange.get();
-    return change == null ? 0 : change.computeCatchUpMargin(getLastStoredLogId().getIndex());
-  }
-
-  private PeerCaller blockCanceledCatchUp(PeerCaller caller) {
-    return (peer, request, timeout) -> {
-      VoterChange change = voterChange.get();
-      return change != null && change.blocksRequestsTo(peer)
-          ? CompletableFuture.failedFuture(
-              new UnavailableException("the catch-up of %s is canceled".formatted(peer)))
-          : caller.callPeer(peer, request, timeout);
-    };
+    return voterChanges.tryEndChange();
   }
 
   /**
@@ -313,15 +272,27 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   }
 
   /**
-   * SOFAJRaft probes an added voter before it starts to wait for that voter. If the response came
-   * first, a group without writes would never notice that the voter has caught up.
+   * Runs {@code handler} if handling {@code request} waits for no lock and no disk. That is so if
+   * it continues this follower's log in the current term.
    */
-  private PeerCaller deferResponses(PeerCaller caller) {
-    return (peer, request, timeout) -> {
-      CompletableFuture<Message> response = caller.callPeer(peer, request, timeout);
-      CompletableFuture<?> start = changeStart;
-      return start.isDone() ? response : start.thenCompose(_ -> response);
-    };
+  boolean tryRunWithoutBlocking(AppendEntriesRequest request, Runnable handler) {
+    if (!writeLock.tryLock()) {
+      return false;
+    }
+    try {
+      boolean isContinuation =
+          getNodeState() == State.STATE_FOLLOWER
+              && getLeaderId() != null
+              && request.getTerm() == termStorage.getTerm()
+              && request.getPrevLogIndex() == getLastLogIndex()
+              && request.getPrevLogIndex() >= snapshotLogId.get().getIndex();
+      if (isContinuation) {
+        handler.run();
+      }
+      return isContinuation;
+    } finally {
+      writeLock.unlock();
+    }
   }
 
   /** Replaces the configuration in memory, without the consent of a quorum. */

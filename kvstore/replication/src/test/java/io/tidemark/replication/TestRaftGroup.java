@@ -61,6 +61,7 @@ final class TestRaftGroup implements AutoCloseable {
   private final Set<RaftMethod> methodsToDrop = ConcurrentHashMap.newKeySet();
   private final Set<ClientCall<?, ?>> blockedStreams = ConcurrentHashMap.newKeySet();
   private final Set<String> nodesWithoutFileTransfers = ConcurrentHashMap.newKeySet();
+  private final Set<String> senderThreadNames = ConcurrentHashMap.newKeySet();
   private volatile int maxRequestBytes = Integer.MAX_VALUE;
 
   TestRaftGroup(Path directory) {
@@ -223,6 +224,10 @@ final class TestRaftGroup implements AutoCloseable {
     return nodes.get(name).state();
   }
 
+  List<String> listSenderThreadNames() {
+    return List.copyOf(senderThreadNames);
+  }
+
   List<Replica<Integer>> listReplicas() {
     return nodes.values().stream().map(RunningNode::replica).toList();
   }
@@ -309,6 +314,7 @@ final class TestRaftGroup implements AutoCloseable {
               @Override
               public void sendMessage(Q message) {
                 var request = (RaftRequest) message;
+                senderThreadNames.add(Thread.currentThread().getName());
                 if (request.getSerializedSize() > maxRequestBytes) {
                   blockedStreams.add(this);
                 }

@@ -156,10 +156,12 @@ public final class FileLogStorage implements LogStorage {
   }
 
   @Override
-  public synchronized @Nullable LogEntry getEntry(long index) {
-    if (index == getLastLogIndex()) {
-      return lastEntry;
-    }
+  public @Nullable LogEntry getEntry(long index) {
+    LogEntry entry = lastEntry; // Without the monitor, which a stalled write can hold.
+    return entry != null && entry.getId().getIndex() == index ? entry : findStoredEntry(index);
+  }
+
+  private synchronized @Nullable LogEntry findStoredEntry(long index) {
     try {
       return readEntry(index);
     } catch (IOException e) {
