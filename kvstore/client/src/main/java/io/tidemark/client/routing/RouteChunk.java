@@ -35,6 +35,10 @@ final class RouteChunk {
     keyBytes = Bytes.concat(keys);
   }
 
+  Key getStartKey() {
+    return Key.wrap(Arrays.copyOf(keyBytes, keyOffsets[1]));
+  }
+
   /** {@code key} must not be less than the first boundary. */
   Optional<GroupId> findGroup(Key key) {
     int low = 0;

@@ -6,16 +6,16 @@ import com.google.common.collect.Lists;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.PackedKeys;
 import io.tidemark.api.Route;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /**
  * A partial map from keys to groups. A route takes about 12 bytes more than its start key, so none
@@ -25,13 +25,41 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class RouteTable {
   private static final int MAX_CHUNK_SIZE = 64;
 
-  /** Always has an entry for {@link Key#MINIMUM}. */
-  private final NavigableMap<Key, RouteChunk> chunksByStartKey =
-      new ConcurrentSkipListMap<>(
-          Map.of(Key.MINIMUM, new RouteChunk(List.of(Map.entry(Key.MINIMUM, Optional.empty())))));
+  /** The chunks in key order, and their start keys. The first starts at {@link Key#MINIMUM}. */
+  private record ChunkIndex(PackedKeys startKeys, AtomicReferenceArray<RouteChunk> chunks) {
+    static ChunkIndex of(List<RouteChunk> chunks) {
+      var startKeys = new PackedKeys(chunks.size(), /* expectedByteCount= */ 0);
+      chunks.forEach(chunk -> startKeys.insertKey(startKeys.size(), chunk.getStartKey()));
+      return new ChunkIndex(
+          startKeys, new AtomicReferenceArray<>(chunks.toArray(RouteChunk[]::new)));
+    }
+
+    int findChunkIndex(Key key) {
+      int lowIndex = 0;
+      int highIndex = startKeys.size() - 1;
+      while (lowIndex < highIndex) {
+        int middleIndex = (lowIndex + highIndex + 1) >>> 1;
+        if (startKeys.compareKey(key, middleIndex) >= 0) {
+          lowIndex = middleIndex;
+        } else {
+          highIndex = middleIndex - 1;
+        }
+      }
+      return lowIndex;
+    }
+
+    List<RouteChunk> listChunks(int startIndex, int endIndex) {
+      return IntStream.range(startIndex, endIndex).mapToObj(chunks::get).toList();
+    }
+  }
+
+  /** Replaced only when the start keys change. A search of them causes few cache misses. */
+  private volatile ChunkIndex index =
+      ChunkIndex.of(List.of(new RouteChunk(List.of(Map.entry(Key.MINIMUM, Optional.empty())))));
 
   Optional<GroupId> findGroup(Key key) {
-    return requireNonNull(chunksByStartKey.floorEntry(key)).getValue().findGroup(key);
+    ChunkIndex currentIndex = index;
+    return currentIndex.chunks().get(currentIndex.findChunkIndex(key)).findGroup(key);
   }
 
   /** Puts {@code routes}, which must be in key order. Keys between them keep their groups. */
@@ -39,20 +67,28 @@ final class RouteTable {
     if (routes.isEmpty()) {
       return;
     }
-    Key firstChunkKey =
-        requireNonNull(chunksByStartKey.floorKey(routes.getFirst().range().startKey()));
-    Map<Key, RouteChunk> affectedChunks =
-        chunksByStartKey.subMap(firstChunkKey, true, routes.getLast().range().endKey(), true);
-    Set<Key> obsoleteChunkKeys = new HashSet<>(affectedChunks.keySet());
+    int startIndex = index.findChunkIndex(routes.getFirst().range().startKey());
+    int endIndex = index.findChunkIndex(routes.getLast().range().endKey()) + 1;
+    List<RouteChunk> oldChunks = index.listChunks(startIndex, endIndex);
     NavigableMap<Key, Optional<GroupId>> boundaries = new TreeMap<>();
-    affectedChunks.values().forEach(chunk -> chunk.copyBoundaries(boundaries));
+    oldChunks.forEach(chunk -> chunk.copyBoundaries(boundaries));
     routes.forEach(route -> assignRange(route, boundaries));
-    // In descending order, so that a shortened chunk never answers for keys beyond its new end.
-    for (var chunk : partitionBoundaries(boundaries).reversed()) {
-      chunksByStartKey.put(chunk.getFirst().getKey(), new RouteChunk(chunk));
-      obsoleteChunkKeys.remove(chunk.getFirst().getKey());
+    List<RouteChunk> newChunks =
+        partitionBoundaries(boundaries).stream().map(RouteChunk::new).toList();
+    if (listStartKeys(newChunks).equals(listStartKeys(oldChunks))) {
+      for (int offset = 0; offset < newChunks.size(); offset++) {
+        index.chunks().set(startIndex + offset, newChunks.get(offset));
+      }
+    } else {
+      List<RouteChunk> chunks = new ArrayList<>(index.listChunks(0, startIndex));
+      chunks.addAll(newChunks);
+      chunks.addAll(index.listChunks(endIndex, index.chunks().length()));
+      index = ChunkIndex.of(chunks);
     }
-    obsoleteChunkKeys.forEach(chunksByStartKey::remove);
+  }
+
+  private static List<Key> listStartKeys(List<RouteChunk> chunks) {
+    return Lists.transform(chunks, RouteChunk::getStartKey);
   }
 
   private static void assignRange(Route route, NavigableMap<Key, Optional<GroupId>> boundaries) {
