@@ -21,8 +21,10 @@ import io.tidemark.runtime.config.ClientConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +49,38 @@ final class KvDispatcher implements AutoCloseable {
       Kind kind,
       NodeConnection connection,
       LateReads.@Nullable ReadId readId,
-      CompletableFuture<KvResult> result) {}
+      CompletableFuture<KvResult> result) {
+    boolean hasSucceeded() {
+      return result.state() == Future.State.SUCCESS && !result.resultNow().hasError();
+    }
+  }
+
+  /** One attempt of a request: a call for each partition of its keys. */
+  static final class Attempt {
+    private final List<List<Key>> partitions;
+    private final List<Call> calls;
+
+    private Attempt(List<List<Key>> partitions, List<Call> calls) {
+      this.partitions = partitions;
+      this.calls = calls;
+    }
+
+    /** Returns the replies, or empty if a call fails. It can complete on an event loop. */
+    CompletableFuture<Optional<List<Reply>>> getReplies() {
+      return combineResults(calls).thenApply(_ -> findReplies());
+    }
+
+    private Optional<List<Reply>> findReplies() {
+      List<Reply> replies = new ArrayList<>();
+      for (int index = 0; index < calls.size(); index++) {
+        if (!calls.get(index).hasSucceeded()) {
+          return Optional.empty();
+        }
+        replies.add(new Reply(partitions.get(index), calls.get(index).result().resultNow()));
+      }
+      return Optional.of(replies);
+    }
+  }
 
   /** After this time an unchanged route is tried again, because its region may have returned. */
   private static final Duration ROUTE_CHANGE_TIMEOUT = Duration.ofSeconds(1);
@@ -122,21 +155,27 @@ final class KvDispatcher implements AutoCloseable {
   @CanIgnoreReturnValue
   List<Reply> executeRequest(
       KeyedRequest request, Collection<Key> keys, LockHandler lockHandler, Deadline deadline) {
+    return executeRequest(request, keys, /* firstAttempt= */ null, lockHandler, deadline);
+  }
+
+  /** As the other overload, after {@code firstAttempt} from {@link #tryStartAttempt}, if any. */
+  @CanIgnoreReturnValue
+  List<Reply> executeRequest(
+      KeyedRequest request,
+      Collection<Key> keys,
+      @Nullable Attempt firstAttempt,
+      LockHandler lockHandler,
+      Deadline deadline) {
     List<Reply> replies = new ArrayList<>();
     List<Key> pendingKeys = List.copyOf(keys);
     var failures = new FailureDescriber();
     try (var retries = new RequestRetries(transactionLimit, config.attemptTimeout(), deadline)) {
-      while (!pendingKeys.isEmpty()) {
-        List<List<Key>> partitions = new ArrayList<>();
-        List<KvOperation.Builder> operations = new ArrayList<>();
-        for (var entry : routes.groupKeys(pendingKeys, deadline).entrySet()) {
-          for (List<Key> partition : request.partitionKeys(entry.getValue())) {
-            partitions.add(partition);
-            operations.add(
-                request.operationFactory().apply(partition).setGroup(entry.getKey().value()));
-          }
+      for (Attempt attempt = firstAttempt; !pendingKeys.isEmpty(); attempt = null) {
+        if (attempt == null) {
+          attempt = startAttempt(request, routes.groupKeys(pendingKeys, deadline), deadline);
         }
-        List<KvResult> results = attemptOperations(operations, lockHandler, failures, deadline);
+        List<List<Key>> partitions = attempt.partitions;
+        List<KvResult> results = finishCalls(attempt.calls, lockHandler, failures, deadline);
         pendingKeys = new ArrayList<>();
         for (int index = 0; index < results.size(); index++) {
           if (results.get(index).hasError()) {
@@ -169,8 +208,49 @@ final class KvDispatcher implements AutoCloseable {
       LockHandler lockHandler,
       FailureDescriber failures,
       Deadline deadline) {
+    return finishCalls(startCalls(operations, deadline), lockHandler, failures, deadline);
+  }
+
+  /** Sends {@code request} once, unless a route or a leader is not cached. Never blocks. */
+  Optional<Attempt> tryStartAttempt(KeyedRequest request, Collection<Key> keys) {
+    Map<GroupId, List<Key>> keysByGroup = new LinkedHashMap<>();
+    for (Key key : keys) {
+      GroupId group = routes.findCachedGroup(key).filter(routes::containsGroup).orElse(null);
+      if (group == null) {
+        return Optional.empty();
+      }
+      keysByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(key);
+    }
+    try {
+      return Optional.of(
+          startAttempt(request, keysByGroup, Deadlines.createDeadline(Duration.ZERO)));
+    } catch (ClientClosedException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Attempt startAttempt(
+      KeyedRequest request, Map<GroupId, List<Key>> keysByGroup, Deadline deadline) {
+    List<List<Key>> partitions = new ArrayList<>();
+    List<KvOperation.Builder> operations = new ArrayList<>();
+    keysByGroup.forEach(
+        (group, keys) -> {
+          for (List<Key> partition : request.partitionKeys(keys)) {
+            partitions.add(partition);
+            operations.add(request.operationFactory().apply(partition).setGroup(group.value()));
+          }
+        });
+    return new Attempt(partitions, startCalls(operations, deadline));
+  }
+
+  private List<Call> startCalls(List<KvOperation.Builder> operations, Deadline deadline) {
     List<Call> calls = new ArrayList<>(operations.size());
     operations.forEach(operation -> calls.add(startCall(operation, deadline)));
+    return calls;
+  }
+
+  private List<KvResult> finishCalls(
+      List<Call> calls, LockHandler lockHandler, FailureDescriber failures, Deadline deadline) {
     List<KvResult> results = awaitResults(calls, deadline);
     failures.recordResults(results);
     awaitRouteChanges(calls, results, deadline);
@@ -275,11 +355,7 @@ final class KvDispatcher implements AutoCloseable {
     try {
       if (calls.size() > 1) {
         // The thread then wakes once, and not for each response.
-        var futures = calls.stream().map(Call::result).toArray(CompletableFuture<?>[]::new);
-        var _ =
-            Deadlines.awaitResult(
-                CompletableFuture.allOf(futures).handle((_, _) -> true),
-                deadline.minimum(firstCheck));
+        var _ = Deadlines.awaitResult(combineResults(calls), deadline.minimum(firstCheck));
       }
       calls.forEach(call -> results.add(awaitResult(call, firstCheck, deadline)));
     } finally {
@@ -289,7 +365,7 @@ final class KvDispatcher implements AutoCloseable {
         boolean isLate =
             index < results.size()
                 && results.get(index).hasError()
-                && (!call.result().isDone() || hasSucceeded(call));
+                && (!call.result().isDone() || call.hasSucceeded());
         if (isLate && call.readId() != null && !deadline.isExpired()) {
           lateReads.putResult(call.readId(), call.result());
         } else {
@@ -300,8 +376,11 @@ final class KvDispatcher implements AutoCloseable {
     return results;
   }
 
-  private static boolean hasSucceeded(Call call) {
-    return call.result().state() == Future.State.SUCCESS && !call.result().resultNow().hasError();
+  /** Returns a future that succeeds when all {@code calls} have ended in any way. */
+  private static CompletableFuture<Boolean> combineResults(List<Call> calls) {
+    var futures = new CompletableFuture<?>[calls.size()];
+    Arrays.setAll(futures, index -> calls.get(index).result());
+    return CompletableFuture.allOf(futures).handle((_, _) -> true);
   }
 
   /**

@@ -5,7 +5,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -13,9 +12,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CommitRequest;
-import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
-import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LogPosition;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
@@ -204,7 +201,7 @@ final class TwoPhaseCommit {
       isCommitted = true;
       lease.stopRenewal();
       if (!includesAllKeys()) {
-        context.background().startTask(() -> commitSecondaries(status));
+        commitSecondaries(status);
       }
       return new CommitResult.Committed(status.getCommitTs());
     }
@@ -318,31 +315,32 @@ final class TwoPhaseCommit {
   }
 
   private void commitSecondaries(TransactionStatus status) {
-    List<LogPosition> positions =
-        resolveKeys(Sets.difference(getSecondaryKeys(), colocatedKeys), status).stream()
-            .map(KvDispatcher.Reply::result)
-            .filter(KvResult::hasPosition)
-            .map(KvResult::getPosition)
-            .toList();
-    var request =
-        ForgetTransactionRequest.newBuilder()
-            .setStartTs(startTs)
-            .setPrimaryKey(primaryKey.toByteString())
-            .addAllDependencies(positions);
+    var cleanup =
+        new CommitCleanup(
+            context,
+            startTs,
+            primaryKey,
+            createResolveRequest(status),
+            Sets.difference(getSecondaryKeys(), colocatedKeys));
+    if (writes.getKeys().size() <= MAX_KEYS_IN_COMMIT) {
+      context.background().startTaskUnless(cleanup.startFirstAttempts(), cleanup::finishCleanup);
+    } else {
+      context.background().startTask(cleanup::finishCleanup);
+    }
+  }
+
+  private void resolveKeys(Set<Key> keys, TransactionStatus status) {
     context
         .dispatcher()
-        .executeAtKey(
-            primaryKey,
-            () -> KvOperation.newBuilder().setForgetTransaction(request),
+        .executeRequest(
+            createResolveRequest(status),
+            keys,
+            LockHandler.NONE,
             context.createOperationDeadline());
   }
 
-  @CanIgnoreReturnValue
-  private List<KvDispatcher.Reply> resolveKeys(Set<Key> keys, TransactionStatus status) {
-    var request = KeyedRequest.createBatched(batch -> buildResolve(batch, status), Key::size);
-    return context
-        .dispatcher()
-        .executeRequest(request, keys, LockHandler.NONE, context.createOperationDeadline());
+  private KeyedRequest createResolveRequest(TransactionStatus status) {
+    return KeyedRequest.createBatched(batch -> buildResolve(batch, status), Key::size);
   }
 
   private KvOperation.Builder buildResolve(List<Key> keys, TransactionStatus status) {

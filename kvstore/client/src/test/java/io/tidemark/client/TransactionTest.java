@@ -329,6 +329,36 @@ class TransactionTest {
   }
 
   @Test
+  void openClientRepeatsEachFailedStepOfTheCleanup() {
+    cluster.scriptResults(KvOperation::hasResolveLocks, UNAVAILABLE);
+    try (var client = cluster.connectClient(NO_RESENDS)) {
+      var _ = client.runTransaction(TransactionTest::writeKeys);
+      await().until(() -> cluster.listOperations(KvOperation::hasForgetTransaction).size() == 1);
+
+      cluster.scriptResults(KvOperation::hasForgetTransaction, UNAVAILABLE);
+      var _ = client.runTransaction(TransactionTest::writeKeys);
+      await().until(() -> cluster.listOperations(KvOperation::hasForgetTransaction).size() == 3);
+    }
+
+    assertThat(cluster.listOperations(KvOperation::hasResolveLocks)).hasSize(3);
+  }
+
+  @Test
+  void openClientRepeatsAResolutionThatIsNeverAnswered() {
+    cluster.handler =
+        (_, operation) ->
+            operation.hasResolveLocks()
+                    && cluster.listOperations(KvOperation::hasResolveLocks).size() == 1
+                ? null
+                : createSuccess(operation);
+    try (var client = cluster.connectClient(Map.of("client.attempt_timeout", "200ms"))) {
+      var _ = client.runTransaction(TransactionTest::writeKeys);
+
+      await().until(() -> !cluster.listOperations(KvOperation::hasForgetTransaction).isEmpty());
+    }
+  }
+
+  @Test
   void keepsCommitRecordWhileSecondaryIsUnresolved() {
     cluster.handler =
         (_, operation) -> operation.hasResolveLocks() ? UNAVAILABLE : createSuccess(operation);
