@@ -17,8 +17,11 @@ import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.engine.proto.Command;
+import io.tidemark.engine.proto.CommandBatch;
 import io.tidemark.engine.watermark.Floors;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +29,9 @@ import org.junit.jupiter.api.Test;
 
 /** Shared locks of blind transactions, and locks without a write. */
 class LockModeTest extends GroupTestBase {
+  /** Written by release 0.7.0. Never regenerate it. */
+  private static final Path FIXTURE = Path.of("src/test/resources/fixtures/v4-lock-modes");
+
   private TestGroup group;
 
   @BeforeEach
@@ -132,6 +138,26 @@ class LockModeTest extends GroupTestBase {
     copy.applyCommands(createResolve(11, copy.applyForStatus(createCommit(11, "a", 21))));
     assertThat(copy.readChangelog()).containsExactly("a=1@51", "a=2@52");
     assertThat(copy.machine().getStatus().lockCount()).isZero();
+  }
+
+  /**
+   * The snapshot has the transactions 10 and 11, and the entry has 12. The last two lock b and c.
+   */
+  @Test
+  void readsTheLockModesOfAStoredSnapshotAndEntry() throws IOException {
+    group.machine().loadSnapshot(FIXTURE.resolve("snapshot"));
+    var entry = CommandBatch.parseFrom(Files.readAllBytes(FIXTURE.resolve("entry")));
+    group.applyCommands(entry.getCommandsList().toArray(Command[]::new));
+    group.assertError(createLaterCommitPrewrite(13, "b", "b=1"), KvError.Code.LOCKED);
+    group.assertError(createLaterCommitPrewrite(13, "c", "c=1"), KvError.Code.LOCKED);
+
+    for (long startTs = 10; startTs <= 12; startTs++) {
+      TransactionStatus status = group.applyForStatus(createCommit(startTs, "a", 20));
+      group.applyCommands(createResolve(startTs, status));
+    }
+
+    assertThat(group.readChangelog()).containsExactly("a=1@20", "a=2@21", "a=3@22");
+    assertThat(group.machine().getStatus().lockCount()).isZero();
   }
 
   @Test
