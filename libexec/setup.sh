@@ -11,6 +11,8 @@ readonly common_java_options=(
   -Djdk.nio.maxCachedBufferSize=1048576
   # These libraries would otherwise load Flight Recorder, and search every JAR file for Groovy.
   -Dio.grpc.netty.shaded.io.netty.jfr.enabled=false -Dpicocli.disable.closures=true
+  # Netty would record a stack trace for every 128th buffer.
+  -Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled
   # By default the JVM prints its warnings to stdout, where they would corrupt JSON output.
   -Xlog:disable '-Xlog:all=warning,aot*=off,cds*=off:stderr'
 )

@@ -190,8 +190,17 @@ public final class RegionSet implements Iterable<KeyRange> {
 
   /** Returns the first chunk that ends after {@code key}, else the last chunk. */
   private int findChunkIndex(Key key) {
-    int index = SortedRanges.findFirstEndingAfter(Lists.transform(chunks, Chunk::bounds), key);
-    return Math.max(0, Math.min(index, chunks.size() - 1));
+    int lowIndex = 0;
+    int highIndex = chunks.size() - 1;
+    while (lowIndex < highIndex) {
+      int middleIndex = (lowIndex + highIndex) >>> 1;
+      if (key.compareTo(chunks.get(middleIndex).bounds().endKey()) < 0) {
+        highIndex = middleIndex;
+      } else {
+        lowIndex = middleIndex + 1;
+      }
+    }
+    return lowIndex;
   }
 
   private RegionSet replaceChunk(int chunkIndex, List<KeyRange> regions) {

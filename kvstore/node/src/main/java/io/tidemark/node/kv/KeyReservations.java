@@ -22,6 +22,7 @@ import io.tidemark.node.kv.ReservationQueue.Answer;
 import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +30,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,8 +148,12 @@ final class KeyReservations implements AutoCloseable {
 
   /** Returns whether {@code operation} unlocks a hot key for which a transaction waits. */
   boolean isAwaited(HostedGroup group, KvOperation operation) {
-    return listAwaitedKeys(group, operation).stream()
-        .anyMatch(key -> testQueue(key, ReservationQueue::isHot));
+    for (GroupKey key : listAwaitedKeys(group, operation)) {
+      if (testQueue(key, ReservationQueue::isHot)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -193,15 +197,18 @@ final class KeyReservations implements AutoCloseable {
     if (queues.isEmpty() || !(operation.hasCommit() || operation.hasResolveLocks())) {
       return List.of();
     }
-    Stream<ByteString> keys =
+    List<GroupKey> keys = new ArrayList<>();
+    if (operation.hasCommit()) {
+      keys.add(new GroupKey(group, operation.getCommit().getPrimaryKey()));
+    }
+    for (ByteString key :
         operation.hasCommit()
-            ? Stream.concat(
-                Stream.of(operation.getCommit().getPrimaryKey()),
-                operation.getCommit().getSecondaryKeysList().stream())
-            : operation.getResolveLocks().getKeysList().stream();
-    return keys.map(key -> new GroupKey(group, key))
-        .filter(key -> testQueue(key, ReservationQueue::isUnlockAwaited))
-        .toList();
+            ? operation.getCommit().getSecondaryKeysList()
+            : operation.getResolveLocks().getKeysList()) {
+      keys.add(new GroupKey(group, key));
+    }
+    keys.removeIf(key -> !testQueue(key, ReservationQueue::isUnlockAwaited));
+    return keys;
   }
 
   private static boolean supportsSharedLocks(HostedGroup group) {

@@ -22,7 +22,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Executes client operations on the groups that this node leads. Thread-safe.
@@ -141,15 +140,15 @@ final class OperationDispatcher implements AutoCloseable {
     List<KvOperation> heartbeats =
         gracePeriod.createHeartbeats(
             group.getId(), group.getReplica().findLeaderTerm().orElse(0), operations);
-    List<Command> commands =
-        Stream.concat(heartbeats.stream(), operations.stream())
-            .filter(operation -> !GroupStateMachine.isRead(operation))
-            .map(operation -> Command.newBuilder().setKv(operation).build())
-            .toList();
-    boolean isAwaited =
-        operations.stream()
-            .anyMatch(
-                operation -> operation.getIsUrgent() || reservations.isAwaited(group, operation));
+    List<Command> commands = new ArrayList<>();
+    heartbeats.forEach(heartbeat -> commands.add(Command.newBuilder().setKv(heartbeat).build()));
+    boolean isAwaited = false;
+    for (KvOperation operation : operations) {
+      if (!GroupStateMachine.isRead(operation)) {
+        commands.add(Command.newBuilder().setKv(operation).build());
+      }
+      isAwaited = isAwaited || operation.getIsUrgent() || reservations.isAwaited(group, operation);
+    }
     answerOperations(
         group,
         operations,

@@ -33,6 +33,7 @@ public final class JavaCommand {
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+UseCompactObjectHeaders",
           "-Djdk.nio.maxCachedBufferSize=1048576",
+          "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
           "-Xlog:disable",
           "-Xlog:all=warning,aot*=off,cds*=off:stderr",
           "--class-path=" + CLASS_PATH);
