@@ -24,7 +24,26 @@ public final class RecentLogs {
   private static final Pattern RELATIVE_NAME =
       Pattern.compile("(?<until>\\d{19})-(?<after>\\d{19})-[\\p{XDigit}-]{36}/(?<file>[^/]+)");
 
-  private record StoredFile(ObjectSummary object, long afterTs, long untilTs, boolean isManifest) {}
+  /** An object in the directory of the log of {@code (afterTs, untilTs]}. */
+  public record StoredFile(ObjectSummary object, long afterTs, long untilTs, String fileName) {
+    public boolean isManifest() {
+      return fileName.equals("manifest");
+    }
+
+    /** Returns whether the log continues one that ends at {@code coveredTs}. */
+    public boolean continuesFrom(long coveredTs) {
+      return afterTs <= coveredTs && coveredTs < untilTs;
+    }
+
+    /** Returns the entry of the log whose manifest this is. */
+    public CompactedLogEntry toEntry() {
+      return CompactedLogEntry.newBuilder()
+          .setAfterTs(afterTs)
+          .setUntilTs(untilTs)
+          .setManifestName(object.name())
+          .build();
+    }
+  }
 
   private RecentLogs() {}
 
@@ -42,13 +61,8 @@ public final class RecentLogs {
     List<CompactedLogEntry> logs = new ArrayList<>();
     for (StoredFile file : listFiles(backup, backup.getCompactedTs(), limitTs).toList()) {
       long coveredTs = logs.isEmpty() ? backup.getCompactedTs() : logs.getLast().getUntilTs();
-      if (file.isManifest() && file.afterTs() <= coveredTs && coveredTs < file.untilTs()) {
-        logs.add(
-            CompactedLogEntry.newBuilder()
-                .setAfterTs(file.afterTs())
-                .setUntilTs(file.untilTs())
-                .setManifestName(file.object().name())
-                .build());
+      if (file.isManifest() && file.continuesFrom(coveredTs)) {
+        logs.add(file.toEntry());
       }
     }
     return logs.isEmpty()
@@ -61,7 +75,8 @@ public final class RecentLogs {
     return listFiles(backup, afterTs, untilTs).map(StoredFile::object);
   }
 
-  private static Stream<StoredFile> listFiles(Backup backup, long afterTs, long untilTs) {
+  /** As {@link #listObjects}, in the order of the end times. */
+  public static Stream<StoredFile> listFiles(Backup backup, long afterTs, long untilTs) {
     String root = getRootDirectory(backup.layout());
     return backup
         .store()
@@ -79,8 +94,7 @@ public final class RecentLogs {
     Long untilTs = Longs.tryParse(matcher.group("until"));
     return afterTs == null || untilTs == null
         ? Optional.empty()
-        : Optional.of(
-            new StoredFile(object, afterTs, untilTs, matcher.group("file").equals("manifest")));
+        : Optional.of(new StoredFile(object, afterTs, untilTs, matcher.group("file")));
   }
 
   private static String getRootDirectory(BackupLayout layout) {

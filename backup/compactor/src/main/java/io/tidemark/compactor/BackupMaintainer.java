@@ -13,6 +13,7 @@ import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.WindowContents;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
+import io.tidemark.catalog.RecentLogs;
 import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.StoredDirectory;
 import io.tidemark.catalog.Usage;
@@ -52,6 +53,7 @@ public final class BackupMaintainer {
   private final MaintenanceConfig config;
   private final InstantSource clock;
   private final LogCompactor compactor;
+  private final RecentLogBuilder recentLogs;
   private final FileOperations operations;
   private final InventoryCheck inventoryCheck;
 
@@ -77,6 +79,7 @@ public final class BackupMaintainer {
     this.operations = operations;
     inventoryCheck = new InventoryCheck(config.compactionInterval());
     compactor = new LogCompactor(operations, config.compactionInterval());
+    recentLogs = new RecentLogBuilder(operations, config.compactionInterval());
   }
 
   public LogRebuilder createLogRebuilder() {
@@ -92,9 +95,12 @@ public final class BackupMaintainer {
     return compactor.compactLog(backup, untilTs);
   }
 
-  /** Adds one of the {@link RecentLogs} if it is due, and returns whether it has. */
-  public boolean tryAddRecentLog(Backup backup) {
-    return compactor.tryAddRecentLog(backup);
+  /**
+   * Adds one of the {@link RecentLogs} if it is due, and returns whether it was. The compactor
+   * {@code name} shares that work with the live compactors {@code peerNames}.
+   */
+  public boolean tryAddRecentLog(Backup backup, String name, Set<String> peerNames) {
+    return recentLogs.tryAddLog(backup, name, peerNames);
   }
 
   /** Adds a snapshot at the compacted time, unless there is one. */

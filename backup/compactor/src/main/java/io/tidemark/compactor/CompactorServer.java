@@ -4,12 +4,14 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.catalog.Backup;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
@@ -31,13 +33,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Maintains the backup of every registered task. All compactors share the work of a snapshot, and
- * the elected one compacts logs and deletes objects. The election only avoids duplicate work:
- * maintenance is safe with any number of concurrent writers.
+ * Maintains the backup of every registered task. All compactors share the work of snapshots and
+ * recent logs, and the elected one compacts logs and deletes objects. The election only avoids
+ * duplicate work: maintenance is safe with any number of concurrent writers.
  *
  * <p>Each {@link MaintenanceStep} has a thread, because one that reads or writes a whole snapshot
  * takes hours.
@@ -66,6 +69,8 @@ public final class CompactorServer implements ElectionListener {
 
   /** Used only by the election thread. */
   private final List<PeriodicTask> termTasks = new ArrayList<>();
+
+  private volatile boolean isElected;
 
   private CompactorServer(
       MetadataClient metadata,
@@ -105,10 +110,16 @@ public final class CompactorServer implements ElectionListener {
             "build-snapshots",
             server.pollInterval,
             () -> server.maintainBackups(MaintenanceStep.SNAPSHOT));
+    PeriodicTask recentLogTask =
+        PeriodicTask.start(
+            "add-recent-logs",
+            Comparators.min(server.pollInterval, RECENT_LOG_POLL_INTERVAL),
+            () -> server.addRecentLogs(context.getName(), metadata.getMembership()));
     PeriodicTask copyTask =
         PeriodicTask.start("copy-locked-urls", MAX_POLL_INTERVAL, lockedUrls::synchronizeCopies);
     return () -> {
       copyTask.close();
+      recentLogTask.close();
       snapshotTask.close();
       candidate.close();
       registration.close();
@@ -119,11 +130,7 @@ public final class CompactorServer implements ElectionListener {
   @Override
   public void startTerm(Term term) {
     termTasks.add(PeriodicTask.start("compact-logs", pollInterval, this::compactLogs));
-    termTasks.add(
-        PeriodicTask.start(
-            "add-recent-logs",
-            Comparators.min(pollInterval, RECENT_LOG_POLL_INTERVAL),
-            this::addRecentLogs));
+    isElected = true;
     termTasks.add(
         PeriodicTask.start(
             "delete-segments", pollInterval, () -> maintainBackups(MaintenanceStep.DELETION)));
@@ -161,6 +168,7 @@ public final class CompactorServer implements ElectionListener {
 
   @Override
   public void endTerm(Term term) {
+    isElected = false;
     termTasks.forEach(PeriodicTask::close);
     termTasks.clear();
     CompactorMetrics.removeTasks(_ -> true);
@@ -179,12 +187,26 @@ public final class CompactorServer implements ElectionListener {
   }
 
   /** Damage that stops this step also stops the compaction, which reports it. */
-  private void addRecentLogs() {
-    while (maintainTasks(
-            spec -> TaskBackups.applyIfPublished(spec, schedule.maintainer()::tryAddRecentLog))
-        .contains(true)) {
-      // More segments have arrived meanwhile.
+  private void addRecentLogs(String name, Membership membership) {
+    // An elected compactor of release 0.6.0 would not delete them.
+    for (boolean wasDue = isElected || registry.getActiveVersion().isAtLeast(ProtocolVersion.V4);
+        wasDue; ) {
+      Set<String> peerNames = readPeerNames(name, membership);
+      Function<Backup, Boolean> step =
+          backup -> schedule.maintainer().tryAddRecentLog(backup, name, peerNames);
+      wasDue = maintainTasks(spec -> TaskBackups.applyIfPublished(spec, step)).contains(true);
     }
+  }
+
+  private static Set<String> readPeerNames(String name, Membership membership) {
+    Set<String> peerNames =
+        membership.getCachedMembers(MemberRole.COMPACTOR).stream()
+            .map(Member::name)
+            .filter(peerName -> !peerName.equals(name))
+            .collect(Collectors.toSet());
+    return peerNames.isEmpty()
+        ? peerNames
+        : Sets.intersection(peerNames, membership.readLiveNames());
   }
 
   /** Keeps a copy of each task's settings, because the registry forgets a removed task at once. */

@@ -23,6 +23,12 @@ public interface FileOperations {
   /** Stores the versions from the compacted time up to {@code untilTs} in {@code directory}. */
   LogContent writeLogFiles(Backup backup, long untilTs, String directory);
 
+  /**
+   * Stores the versions in {@code (afterTs, untilTs]} from the segments. {@code afterTs} is at or
+   * after the compacted time.
+   */
+  LogContent sortSegments(Backup backup, long afterTs, long untilTs, String directory);
+
   /** Stores the files and the manifest of a snapshot at a time up to which the log is compacted. */
   SnapshotEntry writeSnapshot(Backup backup, long snapshotTs);
 

@@ -10,7 +10,6 @@ import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.catalog.Backup;
-import io.tidemark.catalog.RecentLogs;
 import io.tidemark.catalog.Usage;
 import io.tidemark.catalog.window.BackupWrites;
 import java.time.Duration;
@@ -67,30 +66,7 @@ final class LogCompactor {
         backup, untilTs, directory -> operations.writeLogFiles(backup, untilTs, directory));
   }
 
-  /** Adds a recent log up to the checkpoint if one is due, and returns whether it has. */
-  boolean tryAddRecentLog(Backup backup) {
-    Backup recent = RecentLogs.appendLogs(backup, Long.MAX_VALUE);
-    if (!spans.isRecentLogDue(recent)) {
-      return false;
-    }
-    storeRecentLog(recent, backup.getCheckpointTs(), operations);
-    return true;
-  }
-
-  /** {@code recent} is a view with the earlier recent logs. */
-  static void storeRecentLog(Backup recent, long untilTs, FileOperations operations) {
-    long afterTs = recent.getCompactedTs();
-    String directory = RecentLogs.generateDirectory(recent.layout(), afterTs, untilTs);
-    var _ =
-        writeLog(
-            recent,
-            createEntry(afterTs, untilTs, directory),
-            directory + "replay-state",
-            operations.writeLogFiles(recent, untilTs, directory));
-  }
-
-  private static CompactedLogEntry.Builder createEntry(
-      long afterTs, long untilTs, String directory) {
+  static CompactedLogEntry.Builder createEntry(long afterTs, long untilTs, String directory) {
     return CompactedLogEntry.newBuilder()
         .setAfterTs(afterTs)
         .setUntilTs(untilTs)

@@ -68,19 +68,18 @@ record SpanPolicy(Duration interval) {
    * Returns whether a reader of the latest time would need more segments than a recent log costs. A
    * backlog of more than one interval is left to the logs of the window.
    *
-   * @param recent a view with the recent logs
+   * @param coveredTs the end of the recent logs, including those that are being built
    */
-  boolean isRecentLogDue(Backup recent) {
-    long coveredTs = recent.getCompactedTs();
-    if (recent.getCheckpointTs() <= coveredTs
-        || recent.getCheckpointTs() > Timestamps.plus(coveredTs, interval)) {
+  boolean isRecentLogDue(Backup backup, long coveredTs) {
+    if (backup.getCheckpointTs() <= coveredTs
+        || backup.getCheckpointTs() > Timestamps.plus(coveredTs, interval)) {
       return false;
     }
-    BackupLayout layout = recent.layout();
-    String lastPosition = layout.getLogPosition(Timestamps.toInstant(recent.getCheckpointTs()));
+    BackupLayout layout = backup.layout();
+    String lastPosition = layout.getLogPosition(Timestamps.toInstant(backup.getCheckpointTs()));
     Usage segments =
         Usage.sumAll(
-            recent
+            backup
                 .store()
                 .listObjects(
                     layout.getLogDirectory(),

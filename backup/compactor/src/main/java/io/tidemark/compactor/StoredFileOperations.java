@@ -70,7 +70,7 @@ final class StoredFileOperations implements FileOperations {
     if (recent.getCompactedTs() > backup.getCompactedTs()) {
       try {
         if (recent.getCompactedTs() < untilTs) {
-          LogCompactor.storeRecentLog(recent, untilTs, this);
+          RecentLogBuilder.storeLog(recent, untilTs, this);
         }
         Backup complete = RecentLogs.appendLogs(recent, untilTs);
         if (complete.getCompactedTs() == untilTs) {
@@ -80,14 +80,16 @@ final class StoredFileOperations implements FileOperations {
         logger.warn("Compacting the segments instead of the recent logs: {}", e.getMessage());
       }
     }
-    return sortSegments(backup, untilTs, directory);
+    return sortSegments(backup, backup.getCompactedTs(), untilTs, directory);
   }
 
-  private LogContent sortSegments(Backup backup, long untilTs, String directory) {
+  @Override
+  public LogContent sortSegments(Backup backup, long afterTs, long untilTs, String directory) {
     try (var runs =
         new SortedRunUploader(backup, resources, fileWriter, new CompactedFileKind(directory))) {
       BackupReader.ScannedLog log =
-          new BackupReader(backup, resources).scanUncompactedLog(untilTs, runs::addSequence);
+          new BackupReader(backup, resources)
+              .scanUncompactedLog(afterTs, untilTs, runs::addSequence);
       return new LogContent(runs.finishUpload(), log.rangeDeletes(), log.replayState());
     }
   }

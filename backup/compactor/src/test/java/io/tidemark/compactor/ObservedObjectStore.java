@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Records the reads and listings of a store. */
-final class ObservedObjectStore implements ObjectStore {
+class ObservedObjectStore implements ObjectStore {
   /** For each listing, the name after which it starts. */
   final List<String> listingStarts = new CopyOnWriteArrayList<>();
 

@@ -10,6 +10,7 @@ import io.tidemark.api.feed.OpenLock;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.RecentLogs;
 import io.tidemark.restore.read.BackupReader;
@@ -17,9 +18,11 @@ import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.verify.BackupVerifier;
 import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.storage.ObjectSummary;
+import io.tidemark.storage.WriteResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,12 +43,12 @@ class RecentLogTest extends MaintenanceFixture {
       source.finishUpload(source.highGroup.sealSegment());
       if (flushIndex >= 499) {
         source.publishCheckpoint(source.lowGroup, source.highGroup);
-        assertThat(createMaintainer().tryAddRecentLog(source.openBackup()))
+        assertThat(createMaintainer().tryAddRecentLog(source.openBackup(), "a", Set.of()))
             .isEqualTo(flushIndex == 501);
       }
     }
 
-    assertThat(createMaintainer().tryAddRecentLog(source.openBackup())).isFalse();
+    assertThat(createMaintainer().tryAddRecentLog(source.openBackup(), "a", Set.of())).isFalse();
     assertThat(listReadSegments()).isEmpty();
     source.assertWindowIsExact();
   }
@@ -144,9 +147,116 @@ class RecentLogTest extends MaintenanceFixture {
         .isInstanceOf(DamagedBackupException.class);
   }
 
+  @Test
+  void compactorContinuesAfterTheClaimOfALivePeerWithTheSameReplayState() {
+    source.runWorkload(1, 100);
+    OpenLock lock = source.lowGroup.lockKey("a", ByteString.copyFromUtf8("secondary"));
+    source.flushGroups(source.lowGroup, source.highGroup);
+    long claimedTs = storeClaim("peer");
+    source.highGroup.commitPrimary("n", lock);
+    writeListingPage();
+    Backup backup = source.openBackup();
+
+    assertThat(tryAddLog("peer")).isTrue();
+
+    CompactedLogEntry ahead = listFinishedLogs().getFirst();
+    assertThat(ahead.getAfterTs()).isEqualTo(claimedTs);
+    assertThat(tryAddLog("peer")).isFalse();
+    assertThat(RecentLogs.appendLogs(backup, Long.MAX_VALUE)).isSameAs(backup);
+    source.assertWindowIsExact();
+
+    // The peer has died, so its period is a hole.
+    assertThat(tryAddLog("another-peer")).isTrue();
+
+    Backup first = RecentLogs.appendLogs(backup, claimedTs);
+    assertThat(first.getCompactedTs()).isEqualTo(claimedTs);
+    assertThat(backup.readReplayState(ahead))
+        .isEqualTo(
+            new BackupReader(first, resources)
+                .scanUncompactedLog(claimedTs, ahead.getUntilTs(), _ -> {})
+                .replayState());
+    assertThat(tryAddLog("another-peer")).isFalse();
+    assertThat(listReadSegments()).isEmpty();
+    source.assertWindowIsExact();
+    compactLog();
+    assertThat(RecentLogs.listObjects(source.openBackup(), 0, Long.MAX_VALUE)).isEmpty();
+    source.runWorkload(1, 10);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void logAfterAClaimDoesNotHideALostSegmentOfTheClaimedPeriod() {
+    source.runWorkload(2, 10);
+    overwriteObject(source.listNames(source.layout.getLogDirectory()).getFirst(), null);
+    var _ = storeClaim("peer");
+    writeListingPage();
+
+    assertThatThrownBy(() -> tryAddLog("peer")).isInstanceOf(DamagedBackupException.class);
+    assertThatThrownBy(this::compactLog).isInstanceOf(DamagedBackupException.class);
+  }
+
+  @Test
+  void compactorWithdrawsAClaimThatFollowsAConcurrentOne() {
+    source.runWorkload(1, 10);
+    Backup earlier = source.openBackup();
+    String peerClaim =
+        RecentLogs.generateDirectory(
+                source.layout, earlier.getCompactedTs(), earlier.getCheckpointTs())
+            + "peer.claim";
+    writeListingPage();
+    var racing =
+        new ObservedObjectStore(store) {
+          @Override
+          public WriteResult createObject(String name, byte[] content) {
+            store.putImmutable(peerClaim, content);
+            return super.createObject(name, content);
+          }
+        };
+
+    var _ =
+        createMaintainer()
+            .tryAddRecentLog(
+                Backup.open(racing, source.layout, Encryption.NONE), "self", Set.of("peer"));
+
+    assertThat(RecentLogs.listObjects(earlier, 0, Long.MAX_VALUE).map(ObjectSummary::name))
+        .containsExactly(peerClaim);
+  }
+
+  private boolean tryAddLog(String peerName) {
+    return createMaintainer().tryAddRecentLog(source.openBackup(), "self", Set.of(peerName));
+  }
+
+  /** Claims the whole uncompacted log, and returns its end. */
+  private long storeClaim(String compactorName) {
+    Backup backup = source.openBackup();
+    String logDirectory =
+        RecentLogs.generateDirectory(
+            source.layout, backup.getCompactedTs(), backup.getCheckpointTs());
+    store.putImmutable(logDirectory + compactorName + ".claim", new byte[1]);
+    return backup.getCheckpointTs();
+  }
+
+  private List<CompactedLogEntry> listFinishedLogs() {
+    return RecentLogs.listFiles(source.openBackup(), 0, Long.MAX_VALUE)
+        .filter(RecentLogs.StoredFile::isManifest)
+        .map(RecentLogs.StoredFile::toEntry)
+        .toList();
+  }
+
+  /** Writes enough segments for a recent log to be due. */
+  private void writeListingPage() {
+    for (int flushIndex = 0; flushIndex < 502; flushIndex++) {
+      source.lowGroup.commitWrite("b" + flushIndex % 7);
+      source.advanceTime(Duration.ofMillis(2));
+      source.finishUpload(source.lowGroup.sealSegment());
+      source.finishUpload(source.highGroup.sealSegment());
+    }
+    source.publishCheckpoint(source.lowGroup, source.highGroup);
+  }
+
   private void addRecentLog() {
     Backup backup = source.openBackup();
-    LogCompactor.storeRecentLog(
+    RecentLogBuilder.storeLog(
         RecentLogs.appendLogs(backup, Long.MAX_VALUE),
         backup.getCheckpointTs(),
         new StoredFileOperations(resources, 256 << 10));

@@ -1,6 +1,7 @@
 package io.tidemark.compactor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -65,10 +66,7 @@ class StoredFormatTest {
   @BeforeEach
   void copyFixture() throws IOException {
     store = ObjectStores.open("file://" + directory);
-    ObjectStore fixture = ObjectStores.open("file://" + fixtureDirectory.resolve("storage"));
-    for (ObjectSummary object : fixture.listObjects("").toList()) {
-      replaceContent(object.name(), fixture.getObject(object.name()).map(StoredObject::content));
-    }
+    copyObjects(fixtureDirectory);
     for (String line : Files.readAllLines(fixtureDirectory.resolve("checksums.txt"))) {
       String[] fields = line.split(" ");
       sourceChecksums.put(Long.parseLong(fields[0]), StateChecksum.parse(fields[1]));
@@ -126,6 +124,20 @@ class StoredFormatTest {
 
     assertThat(maintainer.collectGarbage(maintained).objectCount()).isPositive();
     restoresEveryRecordedTime(task);
+  }
+
+  /** {@code v4-recent} has two recent logs of each backup of {@code v2}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "encrypted"})
+  void readsRecentLogsInPlaceOfTheSegments(String task) throws IOException {
+    assumeThat(fixtureDirectory.getFileName()).hasToString("v2");
+    BackupLocation location = locateBackup(task);
+    copyObjects(fixtureDirectory.resolveSibling("v4-recent"));
+    store.deleteObjects(listNames(location, "log/"));
+
+    for (RecoveryTarget target : listTargets(location)) {
+      assertExact(location, target);
+    }
   }
 
   @Test
@@ -218,6 +230,14 @@ class StoredFormatTest {
         .listObjects(location.layout().getRootDirectory() + subdirectory)
         .map(ObjectSummary::name)
         .toList();
+  }
+
+  private void copyObjects(Path fixture) throws IOException {
+    try (ObjectStore source = ObjectStores.open("file://" + fixture.resolve("storage"))) {
+      for (ObjectSummary object : source.listObjects("").toList()) {
+        replaceContent(object.name(), source.getObject(object.name()).map(StoredObject::content));
+      }
+    }
   }
 
   private byte[] readContent(String name) {

@@ -208,18 +208,19 @@ public final class BackupReader {
   }
 
   /**
-   * Passes the versions from {@link Backup#getCompactedTs} up to {@code untilTs} to {@code
+   * Passes the versions in {@code (afterTs, untilTs]}, which no compacted log holds, to {@code
    * consumer}, as sorted sequences of blocks from any thread. They are proven complete only when it
    * returns the replay state for the compacted log that they become.
    */
-  public ScannedLog scanUncompactedLog(long untilTs, Consumer<List<byte[]>> consumer) {
+  public ScannedLog scanUncompactedLog(
+      long afterTs, long untilTs, Consumer<List<byte[]>> consumer) {
     ReplayState.Builder state = ReplayState.newBuilder();
     BackupScan finished =
         runScan(
             backup,
             KeyRanges.ALL,
             consumer,
-            scan -> state.mergeFrom(scan.scanUncompactedLog(untilTs)));
+            scan -> state.mergeFrom(scan.scanUncompactedLog(afterTs, untilTs)));
     return new ScannedLog(state.build(), finished.listRangeDeletes());
   }
 

@@ -161,13 +161,17 @@ public final class BackupScan {
   }
 
   /**
-   * Scans every version from the end of the compacted logs up to {@code untilTs}, and returns the
-   * state with which a later scan resumes there.
+   * Scans every version in {@code (afterTs, untilTs]} from the segments, and returns the state with
+   * which a later scan resumes there. It replays the footers from the end of the compacted logs.
    */
-  public ReplayState scanUncompactedLog(long untilTs) {
+  public ReplayState scanUncompactedLog(long afterTs, long untilTs) {
     backup.checkTimestamp(untilTs);
-    long afterTs = backup.getCompactedTs();
-    checkArgument(afterTs <= untilTs, "untilTs=%s is before compactedTs=%s", untilTs, afterTs);
+    checkArgument(
+        backup.getCompactedTs() <= afterTs && afterTs <= untilTs,
+        "expected compactedTs=%s <= afterTs=%s <= untilTs=%s",
+        backup.getCompactedTs(),
+        afterTs,
+        untilTs);
     // A gap that does not matter for untilTs can matter later, when the segments after it are gone.
     return scanSegments(
             backup,

@@ -119,7 +119,11 @@ class ReadGuardsTest {
     group.flushSegment();
     backup.publishCheckpoint(untilTs);
 
-    assertThat(createReader().scanUncompactedLog(untilTs, _ -> {}).replayState().getLastSegment())
+    assertThat(
+            createReader()
+                .scanUncompactedLog(START_TS, untilTs, _ -> {})
+                .replayState()
+                .getLastSegment())
         .isEqualTo(covered);
   }
 

@@ -44,7 +44,11 @@ final class VirtualFileOperations implements FileOperations {
 
   @Override
   public LogContent writeLogFiles(Backup backup, long untilTs, String directory) {
-    long afterTs = backup.getCompactedTs();
+    return sortSegments(backup, backup.getCompactedTs(), untilTs, directory);
+  }
+
+  @Override
+  public LogContent sortSegments(Backup backup, long afterTs, long untilTs, String directory) {
     long sizeBytes = simulation.getLogBytes(afterTs, untilTs);
     var set = VirtualFileSet.of(directory, ".compacted", sizeBytes, FILE_BYTES);
     store.putFiles(set, set.fileCount());
@@ -56,7 +60,7 @@ final class VirtualFileOperations implements FileOperations {
             .toList(),
         /* rangeDeletes= */ List.of(),
         new BackupReader(backup, RetentionSimulation.SORT_RESOURCES)
-            .scanUncompactedLog(untilTs, _ -> {})
+            .scanUncompactedLog(afterTs, untilTs, _ -> {})
             .replayState());
   }
 
@@ -97,6 +101,11 @@ final class VirtualFileOperations implements FileOperations {
       @Override
       public LogContent writeLogFiles(Backup backup, long untilTs, String directory) {
         return VirtualFileOperations.this.writeLogFiles(backup, untilTs, directory);
+      }
+
+      @Override
+      public LogContent sortSegments(Backup backup, long afterTs, long untilTs, String directory) {
+        return VirtualFileOperations.this.sortSegments(backup, afterTs, untilTs, directory);
       }
 
       @Override
