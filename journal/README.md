@@ -413,5 +413,6 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [`task start` and `backup start` failed at the first transient error](bug-start-ignores-timeout.md)
 - [`task start` read the earlier incarnations one by one](bug-start-slows-with-incarnations.md)
 - [`task start` through a coordinator with a wrong keyset stalled the task](bug-start-with-wrong-keyset.md)
+- [A time within a MongoDB drop restored an empty or partial collection](bug-mongodb-drop.md)
 - [`task wait` acknowledged a checkpoint that was not durable](bug-wait-acknowledges-unsynced-checkpoint.md)
 - [`task wait` requested no flush before the first publish](bug-task-wait-skips-flush.md)

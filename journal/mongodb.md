@@ -114,11 +114,11 @@ The reader also fails at the insert itself, which covers a conversion that was r
 which is an empty placeholder after `moveCollection`. A rename over an unsharded collection likewise gave a state that was neither the one before nor the one after.
 The cause of both was a fallback where the primary shard's catalog and the routing table disagree. The restore now refuses such a time, except during a resharding, in which the routing table decides.
 This also refuses the moment of a harmless rename, because the catalog does not record whether it replaced a collection. One case is left: after the data shard has executed a drop,
-the placeholder looks like an empty collection that has left the routing table. It is restored empty, and the drop had already deleted its documents.
+the placeholder looks like an empty collection that has left the routing table. It was restored empty, until [the restore also read the commands in progress](bug-mongodb-drop.md).
 
 **Three options failed a restore on every attempt.** A capped collection can exceed its cap, which only an insert enforces, so the target evicted documents. An index with `prepareUnique` that supports the shard key
 rejected the duplicates that it had kept in the source. And `collMod` cannot add a TTL to an index of a time series. Every option that deletes or rejects documents is now set after the comparison, and that index is built then.
-`shardCollection` also adds the index of a hashed shard key that the source had dropped. The server refused `skipHashedShardKeyIndexCreation`, which is behind a feature flag in 8.3.7, so that remains a known issue.
+`shardCollection` also adds the index of a hashed shard key that the source had dropped. The server refused `skipHashedShardKeyIndexCreation`, which is behind a feature flag in 8.3.7, so the restore drops that index again.
 
 **A resumed restore lost options and views** if the operator had dropped the partial database: the inserts created the collections implicitly, and the comparison covers only documents.
 Creating them again would repeat `moveRange` on chunks that the balancer may have changed, and would not write the skipped rows. So a restore refuses to resume if a name is missing.

@@ -63,6 +63,7 @@ class MongoRestoreIT {
       backup.startBackup(source.getRouterUrl()).checkSuccess();
       fillDatabase(router, "logged");
       runJson(router, "admin", "{shardCollection: 'hashed.unindexed', key: {key: 'hashed'}}");
+      runJson(router, "hashed", "{insert: 'unindexed', documents: [{key: 1}, {key: 2}]}");
       runJson(router, "hashed", "{dropIndexes: 'unindexed', index: 'key_hashed'}");
       getCollection(router, "large.blobs")
           .insertMany(
@@ -279,9 +280,8 @@ class MongoRestoreIT {
         .isEqualTo(expectedDocuments.get("logged.users"));
   }
 
-  /** An expected failure: the source has only the index {@code _id_}. */
   @Test
-  void knownIssueRecreatesTheDroppedIndexOfAHashedShardKey() {
+  void omitsTheDroppedIndexOfAHashedShardKey() {
     MongoClient router = target.getRouter();
     try {
       runRestore(target.getRouterUrl(), "--to=%s --namespace=hashed.*".formatted(clusterTime))
@@ -289,7 +289,8 @@ class MongoRestoreIT {
 
       assertThat(getCollection(router, "hashed.unindexed").listIndexes())
           .extracting(index -> index.getString("name"))
-          .containsExactlyInAnyOrder("_id_", "key_hashed");
+          .containsExactly("_id_");
+      assertThat(getCollection(router, "hashed.unindexed").countDocuments()).isEqualTo(2);
     } finally {
       router.getDatabase("hashed").drop();
     }

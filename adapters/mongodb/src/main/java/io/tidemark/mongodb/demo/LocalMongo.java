@@ -136,7 +136,7 @@ public final class LocalMongo implements AutoCloseable {
       command.addAll(
           Splitter.on(' ')
               .splitToList(
-                  "--wiredTigerCacheSizeGB 0.25 --wiredTigerEngineConfigString log=(prealloc=false,file_max=20MB) --setParameter reshardingMinimumOperationDurationMillis=0"));
+                  "--wiredTigerCacheSizeGB 0.25 --wiredTigerEngineConfigString log=(prealloc=false,file_max=20MB) --setParameter reshardingMinimumOperationDurationMillis=0 --setParameter reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
       command.addAll(List.of(arguments));
       if (!command.contains("--oplogSize")) {
         command.addAll(List.of("--oplogSize", "990"));

@@ -10,6 +10,9 @@ public final class Namespaces {
   public static final String COLLECTIONS = "config.collections";
   public static final String CHUNKS = "config.chunks";
 
+  /** A database's primary shard has a document here for each DDL command that is in progress. */
+  public static final String DDL_COORDINATORS = "config.system.sharding_ddl_coordinators";
+
   private static final Set<String> ROUTING_TABLE = Set.of(SHARDS, DATABASES, COLLECTIONS, CHUNKS);
 
   private Namespaces() {}
@@ -31,7 +34,8 @@ public final class Namespaces {
   /** The profiler's collection is not replicated, so its writes are in no oplog. */
   public static boolean isCaptured(GroupId group, String namespace) {
     return isInternal(namespace)
-        ? group.equals(RecordKeys.FIRST_GROUP) && ROUTING_TABLE.contains(namespace)
+        ? namespace.equals(DDL_COORDINATORS)
+            || (group.equals(RecordKeys.FIRST_GROUP) && ROUTING_TABLE.contains(namespace))
         : !isNamed(namespace, ".system.profile");
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.mongodb.restore;
 
 import static io.tidemark.mongodb.client.Documents.createDocument;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.mongodb.record.CatalogRecords;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonMaxKey;
+import org.bson.BsonString;
 import org.bson.BsonValue;
 
 /**
@@ -69,6 +71,31 @@ record CollectionSchema(TargetClient target, StoredCollection collection) {
       if (!chunks.hasHashedPrefix()) {
         distributeChunks(chunks.listChunks(), shardNames);
       }
+      dropAddedIndex(chunks.getKeyPattern());
+    }
+  }
+
+  /** The source can have dropped the index of a hashed shard key, which sharding adds again. */
+  private void dropAddedIndex(BsonDocument keyPattern) {
+    if (keyPattern.containsValue(new BsonString("hashed"))) {
+      Set<BsonValue> sourceNames =
+          collection.indexes().stream().map(index -> index.getString("name")).collect(toSet());
+      target
+          .runCommand(collection.getDatabase(), createDocument("listIndexes", collection.getName()))
+          .getDocument("cursor")
+          .getArray("firstBatch")
+          .stream()
+          .map(BsonValue::asDocument)
+          .filter(
+              index ->
+                  index.getDocument("key").equals(keyPattern)
+                      && !sourceNames.contains(index.getString("name")))
+          .forEach(
+              index ->
+                  target.runWrite(
+                      collection.getDatabase(),
+                      createDocument(
+                          "dropIndexes", collection.getName(), "index", index.getString("name"))));
     }
   }
 

@@ -48,6 +48,7 @@ public final class StoredCatalog {
   private final ListMultimap<GroupId, BsonDocument> viewsByGroup = ArrayListMultimap.create();
   private final ListMultimap<ByteString, BsonDocument> chunksByUuid = ArrayListMultimap.create();
   private final Map<String, String> primariesByDatabase = new HashMap<>();
+  private final PendingCommands pendingCommands = new PendingCommands();
 
   private StoredCatalog() {}
 
@@ -92,6 +93,8 @@ public final class StoredCatalog {
                 requireNonNull(catalogRecords.get(group, RecordKeys.parseUuid(row.key()))), "ns");
         if (Namespaces.isViews(namespace)) {
           viewsByGroup.put(group, document);
+        } else if (namespace.equals(Namespaces.DDL_COORDINATORS)) {
+          pendingCommands.addCoordinator(document);
         } else if (namespace.equals(Namespaces.CHUNKS)) {
           chunksByUuid.put(getUuid(document), document);
         } else if (namespace.equals(Namespaces.DATABASES)) {
@@ -195,8 +198,11 @@ public final class StoredCatalog {
       }
       return false;
     }
-    if (routedUuids.contains(uuid)) {
-      // A rename has reached the shard, and may have dropped a collection of this name.
+    if (pendingCommands.isDropping(uuid)) {
+      return false;
+    }
+    if (routedUuids.contains(uuid) || pendingCommands.isReplacing(namespace)) {
+      // A rename may have reached the shard, and dropped a collection of this name.
       throw createReplacementError(namespace);
     }
     if (entry == null) {
