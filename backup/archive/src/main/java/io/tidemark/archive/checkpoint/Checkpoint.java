@@ -3,6 +3,7 @@ package io.tidemark.archive.checkpoint;
 import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.store.ClockStep;
 import java.util.LinkedHashMap;
@@ -67,6 +68,23 @@ public record Checkpoint(
   /** Returns the published timestamp, or the task's start time before the first publish. */
   public long getBaselineTs() {
     return findCheckpointTs().orElse(task.startTs());
+  }
+
+  /**
+   * Returns whether a group lost entries between the logs that this and {@code other} have
+   * published.
+   */
+  public boolean conflictsWith(Checkpoint other) {
+    Map<GroupId, Lineage> otherLineages = other.listLineages();
+    return listLineages().entrySet().stream()
+        .anyMatch(
+            own ->
+                own.getValue()
+                    .conflictsWith(otherLineages.getOrDefault(own.getKey(), Lineage.UNTRACKED)));
+  }
+
+  private Map<GroupId, Lineage> listLineages() {
+    return publication.map(Publication::lineages).orElse(Map.of());
   }
 
   /** Returns the recorded step because of which the state at {@code timestamp} lacks commits. */

@@ -59,7 +59,7 @@ public final class CheckpointTransitions {
     }
     TaskDescriptor task = current.task();
     long startTs = claim.startTs().orElse(task.startTs());
-    if (task.parent().isEmpty() || startTs == task.startTs()) {
+    if (startTs == task.startTs() || (task.parent().isEmpty() && startTs < task.startTs())) {
       return new Write(current.withOwner(claim.owner()));
     }
     // A second registration would omit the writes since the first.

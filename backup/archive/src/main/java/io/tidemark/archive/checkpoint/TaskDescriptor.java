@@ -12,9 +12,9 @@ import java.util.Optional;
  * checkpoint is not encrypted.
  *
  * @param clusterId the only cluster whose coordinators may claim the checkpoint
+ * @param startTs only a lower bound until the first claim, if a restore has created the object
  * @param retention how much history truncation must keep; empty if the operator set none
- * @param parent present if a restore has continued a backup. Until the first claim, {@code startTs}
- *     is then only a lower bound.
+ * @param parent present if a restore has continued a backup
  * @param isRebuilt whether a repair has derived these settings from the data. The cluster and the
  *     retention are then unknown, and {@code startTs} may be later than the task's.
  * @param destinations all destinations of the task in order, or none if this is the only one
@@ -118,5 +118,10 @@ public record TaskDescriptor(
         parent,
         isRebuilt,
         newDestinations);
+  }
+
+  public boolean listsDestination(IncarnationId other) {
+    return destinations.stream()
+        .anyMatch(destination -> destination.getIncarnationId().equals(other));
   }
 }

@@ -1,10 +1,15 @@
 package io.tidemark.registry.standby;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.registry.task.OtherChild;
+import io.tidemark.registry.task.ParentStorages;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +21,18 @@ import org.jspecify.annotations.Nullable;
  * @param drainedTs above every commit of a fenced source; 0 before {@code DRAIN}
  * @param promotedTs 0 until it is known
  * @param finalTs the highest final checkpoint, which the target's timestamps must exceed
+ * @param finalTimestamps the final checkpoint at each storage URL, once all have ended
+ * @param otherChildren the children in the other destinations, once they are created
  */
 public record Promotion(
-    String id, Request request, Step nextStep, long drainedTs, long promotedTs, long finalTs) {
+    String id,
+    Request request,
+    Step nextStep,
+    long drainedTs,
+    long promotedTs,
+    long finalTs,
+    Map<String, Long> finalTimestamps,
+    List<OtherChild> otherChildren) {
   public enum Mode {
     /** The source is fenced first, so no acknowledged write is lost. */
     PLANNED,
@@ -32,14 +46,14 @@ public record Promotion(
    *
    * @param requestedTs the time of {@code --to}, or 0
    * @param sourceConfigPath the source's configuration file in mode {@code PLANNED}
-   * @param storageUrls where the successor is recorded, in order. The standby's own is the last.
+   * @param storages where the successor is recorded, which includes the standby's own storage
    * @param replacedSuccessor the successor that the operator has stated to be lost
    */
   public record Request(
       Mode mode,
       long requestedTs,
       @Nullable String sourceConfigPath,
-      List<String> storageUrls,
+      ParentStorages storages,
       @Nullable String replacedSuccessor) {}
 
   /** In order. */
@@ -96,18 +110,30 @@ public record Promotion(
             EnumSet.range(step, Step.COMMIT).stream().skip(1).findFirst().orElse(step),
             drainedTs,
             promotedTs,
-            finalTs);
+            finalTs,
+            finalTimestamps,
+            otherChildren);
   }
 
   public Promotion completeDrain(long newDrainedTs) {
     return selectStep() != Step.DRAIN
         ? this
-        : new Promotion(id, request, nextStep, newDrainedTs, promotedTs, finalTs)
+        : new Promotion(
+                id,
+                request,
+                nextStep,
+                newDrainedTs,
+                promotedTs,
+                finalTs,
+                finalTimestamps,
+                otherChildren)
             .completeStep(Step.DRAIN);
   }
 
-  /** {@code finalTimestamps} are in the order of the request's storage URLs. */
-  public Promotion completeRecord(List<Long> finalTimestamps) {
+  /**
+   * {@code endedTimestamps} has the final checkpoint at each URL. The standby reads {@code ownUrl}.
+   */
+  public Promotion completeRecord(Map<String, Long> endedTimestamps, String ownUrl) {
     return selectStep() != Step.RECORD_SUCCESSOR
         ? this
         : new Promotion(
@@ -115,9 +141,24 @@ public record Promotion(
                 request,
                 nextStep,
                 drainedTs,
-                promotedTs == 0 ? finalTimestamps.getLast() : promotedTs,
-                Collections.max(finalTimestamps))
+                promotedTs == 0 ? requireNonNull(endedTimestamps.get(ownUrl)) : promotedTs,
+                Collections.max(endedTimestamps.values()),
+                endedTimestamps,
+                otherChildren)
             .completeStep(Step.RECORD_SUCCESSOR);
+  }
+
+  public Promotion completeChildren(List<OtherChild> created) {
+    return selectStep() != Step.CREATE_CHILD
+        ? this
+        : new Promotion(
+                id, request, nextStep, drainedTs, promotedTs, finalTs, finalTimestamps, created)
+            .completeStep(Step.CREATE_CHILD);
+  }
+
+  /** Returns whether no final checkpoint, nor the promoted time, precedes a write of the source. */
+  public boolean isDrained() {
+    return request.mode() == Mode.PLANNED && request.requestedTs() == 0;
   }
 
   /** Returns this promotion as a later command with {@code resumed} continues it. */
@@ -135,14 +176,17 @@ public record Promotion(
             resumed.mode(),
             request.requestedTs(),
             resumed.sourceConfigPath(),
-            isSourceLost ? resumed.storageUrls() : request.storageUrls(),
+            // A storage can be given up, but not added: an earlier step may have needed it.
+            request.storages().retainUrls(resumed.storages().urls()::contains),
             resumed.replacedSuccessor() != null
                 ? resumed.replacedSuccessor()
                 : request.replacedSuccessor()),
         nextStep,
         drainedTs,
         promotedTs,
-        finalTs);
+        finalTs,
+        finalTimestamps,
+        otherChildren);
   }
 
   public String formatOptions() {

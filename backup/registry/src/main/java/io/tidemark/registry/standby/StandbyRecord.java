@@ -7,6 +7,8 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +127,9 @@ public record StandbyRecord(
           "the standby has only some ranges of task '%s', so it cannot succeed the source; promote it with --detach"
               .formatted(spec.task()));
     }
-    return withPromotion(new Promotion(id, request, Promotion.Step.PIN, 0, promotedTs, promotedTs));
+    return withPromotion(
+        new Promotion(
+            id, request, Promotion.Step.PIN, 0, promotedTs, promotedTs, Map.of(), List.of()));
   }
 
   /** Applies {@code transition} to the promotion with {@code id}, or throws if that has ended. */

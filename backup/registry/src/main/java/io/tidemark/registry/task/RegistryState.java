@@ -260,7 +260,7 @@ public record RegistryState(
     if (restores.stream()
         .filter(
             restore ->
-                !restore.isActive() || !restore.deriveChildId().equals(task.getIncarnation()))
+                !restore.isActive() || !restore.deriveChildId().equals(task.spec().getTaskId()))
         .anyMatch(
             restore ->
                 restore.endsAfter(task.holdTs())

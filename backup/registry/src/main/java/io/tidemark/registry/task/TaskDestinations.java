@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -122,6 +123,57 @@ public record TaskDestinations(RegistryState state) {
               .formatted(removed.get().spec().storageUrl(), removed.get().getName()));
     }
     return state.setIntent(target.incarnation(), TaskIntent.REMOVE, target.intentVersion());
+  }
+
+  /** Fails every live destination of the task with {@code taskId}. */
+  public RegistryState failTask(IncarnationId taskId, String reason) {
+    RegistryState next = state;
+    for (TaskRecord task : state.tasks()) {
+      if (task.spec().getTaskId().equals(taskId)) {
+        next = next.failTask(task.getIncarnation(), reason);
+      }
+    }
+    return next;
+  }
+
+  /** Registers the children of an active restore that need no base snapshot, all or none. */
+  public RegistryState registerChildren(String restoreId, List<TaskSpec> children) {
+    if (state.findTask(children.getFirst().incarnation()).isPresent()) {
+      return state;
+    }
+    RegistryState next = state;
+    for (TaskSpec child : children) {
+      next = next.registerContinuation(restoreId, child);
+    }
+    return next;
+  }
+
+  /**
+   * Ends a restore, and adds the destinations of its child that take a base snapshot. They start
+   * only now, because the store has no snapshot of a time before the end of a restore.
+   *
+   * @param urlsByChild the storage of each of those destinations
+   */
+  public RegistryState finishRestore(
+      String restoreId, long endTs, Map<IncarnationId, String> urlsByChild) {
+    RegistryState next = state.finishRestore(restoreId, endTs);
+    Optional<TaskRecord> child =
+        state
+            .findRestore(restoreId)
+            .filter(RestoreReservation::isActive)
+            .flatMap(
+                restore ->
+                    state.listLiveTasks().stream()
+                        .filter(task -> task.spec().getTaskId().equals(restore.deriveChildId()))
+                        .findFirst());
+    if (child.isEmpty()) {
+      return next;
+    }
+    TaskSpec template = child.get().spec();
+    return next.registerTasks(
+        urlsByChild.entrySet().stream()
+            .map(added -> template.createDestination(added.getKey(), added.getValue(), endTs))
+            .toList());
   }
 
   private void checkNoOtherDestination(List<Target> targets, Predicate<TaskRecord> takesCommand) {

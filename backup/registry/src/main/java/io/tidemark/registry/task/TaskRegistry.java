@@ -122,6 +122,7 @@ public final class TaskRegistry {
   }
 
   /** Applies {@code transition}, which must be pure, to the destinations of a task. */
+  @CanIgnoreReturnValue
   public RegistryState updateDestinations(Function<TaskDestinations, RegistryState> transition) {
     return document.updateValue(state -> transition.apply(new TaskDestinations(state)));
   }
@@ -253,12 +254,12 @@ public final class TaskRegistry {
    * Registers nothing if the task has been registered and has ended: the ranges may have served.
    */
   @CanIgnoreReturnValue
-  public RegistryState registerContinuation(String restoreId, TaskSpec spec) {
+  public RegistryState registerContinuation(String restoreId, List<TaskSpec> children) {
     return document.updateValue(
         state ->
-            hasRecordedEnd(spec.incarnation())
+            hasRecordedEnd(children.getFirst().incarnation())
                 ? state
-                : state.registerContinuation(restoreId, spec));
+                : new TaskDestinations(state).registerChildren(restoreId, children));
   }
 
   @CanIgnoreReturnValue

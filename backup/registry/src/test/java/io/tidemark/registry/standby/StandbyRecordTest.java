@@ -8,9 +8,9 @@ import com.google.common.io.Resources;
 import io.tidemark.api.Timestamps;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.registry.standby.Promotion.Mode;
+import io.tidemark.registry.task.ParentStorages;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +61,7 @@ class StandbyRecordTest {
   }
 
   private static Promotion.Request createRequest(Mode mode, long requestedTs) {
-    return new Promotion.Request(mode, requestedTs, null, List.of("s3://backups/prod"), null);
+    return new Promotion.Request(
+        mode, requestedTs, null, ParentStorages.of("s3://backups/prod"), null);
   }
 }

@@ -1,5 +1,9 @@
 package io.tidemark.restore.driver;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.ImmutableMap;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
@@ -10,6 +14,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.Destination;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
@@ -24,6 +29,7 @@ import io.tidemark.catalog.BackupLocation;
 import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.catalog.window.Pins;
+import io.tidemark.registry.task.OtherChild;
 import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.read.RecoveryPoint;
@@ -33,6 +39,10 @@ import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,35 +54,50 @@ import org.slf4j.LoggerFactory;
  *
  * @param retention the parent's, or null to keep everything
  * @param keysetPath null for no encryption
+ * @param others the children in the task's other destinations
  */
 public record Continuation(
     IncarnationId child,
     String storageUrl,
     TaskName task,
     @Nullable Duration retention,
-    @Nullable String keysetPath) {
+    @Nullable String keysetPath,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<OtherChild> others) {
   private static final Logger logger = LoggerFactory.getLogger(Continuation.class);
 
   /** Chooses the settings of a new child of {@code parent}. */
   public static Continuation planChild(
       IncarnationId child, Backup parent, BackupLocation location) {
-    // Anyone who can write to the storage can clear the checkpoint's flag, so the keyset decides.
     Path keysetFile = location.keysetFile();
-    if (keysetFile == null) {
-      new PlaintextGuard(parent.store())
-          .checkNoEncryptedIncarnation(
-              location.layout().task(),
-              "restore without --continue-backup, and then start a task with --encryption-keyset");
-    } else {
-      TaskKeyRecords.readRecords(parent.store(), location.layout().task())
-          .checkPrimaryKey(parent.encryption().findKeyset().orElseThrow());
-    }
+    checkKeys(
+        parent.store(),
+        location.layout().task(),
+        keysetFile == null ? Encryption.NONE : parent.encryption());
     return new Continuation(
         child,
         location.storageUrl(),
         location.layout().task(),
         chooseRetention(parent).orElse(null),
-        keysetFile == null ? null : keysetFile.toString());
+        keysetFile == null ? null : keysetFile.toString(),
+        List.of());
+  }
+
+  public Continuation withOthers(List<OtherChild> newOthers) {
+    return new Continuation(child, storageUrl, task, retention, keysetPath, newOthers);
+  }
+
+  /** Anyone who can write to the storage can clear the checkpoint's flag, so the keyset decides. */
+  static void checkKeys(ObjectStore store, TaskName task, Encryption encryption) {
+    encryption
+        .findKeyset()
+        .ifPresentOrElse(
+            keyset -> TaskKeyRecords.readRecords(store, task).checkPrimaryKey(keyset),
+            () ->
+                new PlaintextGuard(store)
+                    .checkNoEncryptedIncarnation(
+                        task,
+                        "restore without --continue-backup, and then start a task with --encryption-keyset"));
   }
 
   private static Optional<Duration> chooseRetention(Backup parent) {
@@ -121,36 +146,104 @@ public record Continuation(
   /** Creates the child's checkpoint object, and then pins the restored time in the parent. */
   public void pinBase(RecoveryPoint point, RestoreReservation restore, String clusterId) {
     checkBase(point);
-    Backup parent = point.backup();
+    createChild(point.backup(), child, restore.restoredTs(), restore.ranges(), clusterId);
+  }
+
+  /** Creates the child in each other destination, and pins its base if it has one. */
+  public void createOtherChildren(RestoreReservation restore, String clusterId) {
+    for (OtherChild other : others) {
+      Encryption encryption = Encryption.load(keysetPath == null ? null : Path.of(keysetPath));
+      IncarnationId id = deriveId(other);
+      try (ObjectStore store = ObjectStores.open(other.storageUrl())) {
+        if (other.baseTs() != null) {
+          createChild(
+              Backup.open(store, new BackupLayout(task, other.parent()), encryption),
+              id,
+              other.baseTs(),
+              restore.ranges(),
+              clusterId);
+        } else {
+          encryption
+              .findKeyset()
+              .ifPresent(new KeyRecordStore(store, new BackupLayout(task, id))::createRecord);
+          createCheckpoint(store, id, clusterId, restore.restoredTs(), Optional.empty());
+        }
+      }
+    }
+  }
+
+  private void createChild(
+      Backup parent, IncarnationId id, long baseTs, KeyRanges ranges, String clusterId) {
     ObjectStore store = parent.store();
-    BackupLayout layout = new BackupLayout(task, child);
     checkStorage(store);
     var link =
         new ParentLink(
-            restore.source(),
-            restore.restoredTs(),
-            restore.ranges().equals(parent.readTaskRanges()));
+            parent.layout().incarnation(), baseTs, ranges.equals(parent.readTaskRanges()));
     if (keysetPath != null) {
       Keyset keyset = parent.encryption().findKeyset().orElseThrow();
-      new KeyRecordStore(store, layout).createRecord(keyset, link);
+      new KeyRecordStore(store, new BackupLayout(task, id)).createRecord(keyset, link);
     }
+    createCheckpoint(store, id, clusterId, baseTs, Optional.of(link));
+    Pins.addPin(parent, id, baseTs);
+  }
+
+  private void createCheckpoint(
+      ObjectStore store,
+      IncarnationId id,
+      String clusterId,
+      long afterTs,
+      Optional<ParentLink> link) {
+    List<Destination> destinations = new ArrayList<>();
+    listUrlsByChild().forEach((own, url) -> destinations.add(new Destination(own.value(), url)));
     Checkpoint checkpoint =
-        new CheckpointStore(store, layout)
+        new CheckpointStore(store, new BackupLayout(task, id))
             .createCheckpoint(
                 new TaskDescriptor(
-                    task,
-                    child,
-                    clusterId,
-                    restore.restoredTs() + 1,
-                    Optional.ofNullable(retention),
-                    keysetPath != null,
-                    Optional.of(link)));
+                        task,
+                        id,
+                        clusterId,
+                        afterTs + 1,
+                        Optional.ofNullable(retention),
+                        keysetPath != null,
+                        link)
+                    .withDestinations(destinations));
     if (checkpoint.getState() == CheckpointState.REMOVED) {
       throw new InvalidInputException(
           "incarnation %s, which was to continue the backup, has been closed; run the restore with --abort, and then again"
-              .formatted(child));
+              .formatted(id));
     }
-    Pins.addPin(parent, child, restore.restoredTs());
+  }
+
+  private IncarnationId deriveId(OtherChild other) {
+    return OtherChild.deriveId(child, other.parent());
+  }
+
+  /** Lists all children in the order of their registration. */
+  private Map<IncarnationId, String> listUrlsByChild() {
+    Map<IncarnationId, String> urls = new LinkedHashMap<>(Map.of(child, storageUrl));
+    urls.putAll(listOtherUrls(/* hasBase= */ true));
+    urls.putAll(listSnapshotUrls());
+    return urls;
+  }
+
+  /** Lists the storage of each child that takes a base snapshot, once the restore has ended. */
+  public Map<IncarnationId, String> listSnapshotUrls() {
+    return listOtherUrls(/* hasBase= */ false);
+  }
+
+  private Map<IncarnationId, String> listOtherUrls(boolean hasBase) {
+    return others.stream()
+        .filter(other -> (other.baseTs() != null) == hasBase)
+        .collect(ImmutableMap.toImmutableMap(this::deriveId, OtherChild::storageUrl));
+  }
+
+  /** Returns the settings of each child that has a base, and starts before the first write. */
+  public List<TaskSpec> createSpecs(KeyRanges ranges, long startTs, int nodeCount) {
+    TaskSpec first = createSpec(ranges, startTs, nodeCount);
+    List<TaskSpec> specs = new ArrayList<>(List.of(first));
+    listOtherUrls(/* hasBase= */ true)
+        .forEach((id, url) -> specs.add(first.createDestination(id, url, startTs)));
+    return specs;
   }
 
   public TaskSpec createSpec(KeyRanges ranges, long startTs, int nodeCount) {
@@ -166,21 +259,32 @@ public record Continuation(
         TaskSpec.DEFAULT_IDLE_FLUSH_INTERVAL);
   }
 
-  /** Closes the child of an aborted restore, which releases its pin. A failure is only logged. */
+  /**
+   * Closes the children of an aborted restore, which releases their pins. A failure is only logged.
+   */
   public void tryCloseChild() {
+    listUrlsByChild().forEach(this::tryCloseChild);
+  }
+
+  private void tryCloseChild(IncarnationId id, String url) {
     try {
-      closeChild();
+      closeChild(id, url);
     } catch (TidemarkException e) {
       logger.warn(
-          "The backup may keep a pin until you run 'tidemark backup close --incarnation {}': {}",
-          child,
+          "The backup in {} may keep a pin until you run 'tidemark backup close --incarnation {}': {}",
+          url,
+          id,
           e.getMessage());
     }
   }
 
   void closeChild() {
-    var layout = new BackupLayout(task, child);
-    try (ObjectStore store = ObjectStores.open(storageUrl)) {
+    closeChild(child, storageUrl);
+  }
+
+  private void closeChild(IncarnationId id, String url) {
+    var layout = new BackupLayout(task, id);
+    try (ObjectStore store = ObjectStores.open(url)) {
       if (store.containsObject(layout.getCheckpointName())) {
         new IncarnationTerminator(store, layout, loadEncryption())
             .closeIncarnation(new BackupCatalog(store).readCheckpoint(layout));

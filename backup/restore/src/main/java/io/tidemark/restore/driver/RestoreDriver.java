@@ -5,6 +5,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.UnavailableException;
@@ -13,6 +14,7 @@ import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupLocation;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.registry.task.OtherChild;
 import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.operation.OperationRequest;
@@ -30,6 +32,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Restores backups into one cluster.
@@ -128,6 +131,16 @@ public final class RestoreDriver implements AutoCloseable {
               runner.commitOperation(operation);
               return operation.getResult();
             });
+  }
+
+  /** Returns the one of {@code storageUrls} that an unfinished restore of {@code task} reads. */
+  public Optional<String> findResumedStorage(TaskName task, List<String> storageUrls) {
+    return registry.listUnfinishedRestores().stream()
+        .map(restore -> restore.state().scope())
+        .filter(scope -> scope.task().equals(task))
+        .flatMap(scope -> Stream.ofNullable(scope.storageUrl()))
+        .filter(storageUrls::contains)
+        .findFirst();
   }
 
   /** Checks, reads and merges exactly as a new restore would, but changes nothing in the target. */
@@ -232,21 +245,23 @@ public final class RestoreDriver implements AutoCloseable {
 
   private UnfinishedRestore beginRestore(RecoveryPoint point, RestoreRequest request) {
     RestoreReservation reservation = planRestore(point, request);
-    if (request.takeover() != null) {
-      request
-          .takeover()
-          .recordSuccessor(
-              point,
-              request.target(),
-              reservation.deriveChildId(),
-              cluster.metadata().getClusterId());
+    IncarnationId child = reservation.deriveChildId();
+    List<OtherChild> others = List.of();
+    Takeover takeover = request.takeover();
+    if (takeover != null) {
+      Parents parents = takeover.findParents(point.backup(), request.location());
+      takeover.recordSuccessor(
+          parents, point, request.target(), child, cluster.metadata().getClusterId());
+      others =
+          parents.planOtherChildren(
+              child, point.backup(), point.timestamp(), /* isDrained= */ false);
     }
     RestoreState state =
         RestoreState.createInitial(
             request,
             request.continuesBackup()
-                ? Continuation.planChild(
-                    reservation.deriveChildId(), point.backup(), request.location())
+                ? Continuation.planChild(child, point.backup(), request.location())
+                    .withOthers(others)
                 : null);
     registry.addRestore(reservation, state);
     return new UnfinishedRestore(reservation, state);
@@ -261,6 +276,13 @@ public final class RestoreDriver implements AutoCloseable {
     restore
         .findContinuation()
         .ifPresent(child -> child.pinBase(point, reservation, cluster.metadata().getClusterId()));
+    // A resumed restore has created them, and must not depend on their storage.
+    if (restore.state().phase() == RestoreState.Phase.READING) {
+      restore
+          .findContinuation()
+          .ifPresent(
+              child -> child.createOtherChildren(reservation, cluster.metadata().getClusterId()));
+    }
     var _ =
         retryRead(
             point,
@@ -299,11 +321,24 @@ public final class RestoreDriver implements AutoCloseable {
           continuation.createSpec(
               restore.ranges(), cluster.target().fetchTimestamp(), cluster.countNodes());
       restore = restore.withChildName(child.name());
-      registry.checkContinuation(restore, child);
+      registry.checkContinuation(restore, List.of(child));
       admissionCheck.accept(child);
       continuation.checkStorage(point.backup().store());
-      if (request.takeover() != null) {
-        request.takeover().checkParent(point.backup(), cluster.metadata().getClusterId());
+      Takeover takeover = request.takeover();
+      if (takeover != null) {
+        Parents parents = takeover.findParents(point.backup(), request.location());
+        takeover.checkParents(
+            parents,
+            point.backup().checkpoint().task(),
+            child.incarnation(),
+            cluster.metadata().getClusterId());
+        if (!parents.storages().otherParents().isEmpty()) {
+          cluster
+              .metadata()
+              .getClusterVersion()
+              .requireVersion(ProtocolVersion.V4, "a task with several destinations");
+          registry.checkContinuation(restore, parents.storages().createSpecs(child));
+        }
       }
     }
     return restore;

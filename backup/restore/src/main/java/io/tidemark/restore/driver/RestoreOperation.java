@@ -18,6 +18,7 @@ import io.tidemark.restore.operation.OperationMachine.Progress;
 import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryPoint;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -149,8 +150,8 @@ final class RestoreOperation implements Operation {
     loaded
         .findContinuation()
         .filter(_ -> !mayHaveLostWrites())
-        .map(child -> child.createSpec(ranges, startTs, cluster.countNodes()))
-        .ifPresent(spec -> registry.registerContinuation(id, spec));
+        .map(child -> child.createSpecs(ranges, startTs, cluster.countNodes()))
+        .ifPresent(children -> registry.registerContinuation(id, children));
     commitGroups(cluster.listGroups().subList(0, 1));
   }
 
@@ -192,7 +193,14 @@ final class RestoreOperation implements Operation {
     if (lacksState) {
       restore.findContinuation().ifPresent(Continuation::tryCloseChild);
     }
-    registry.finishRestore(id, cluster.target().fetchTimestamp());
+    registry.finishRestore(
+        id,
+        cluster.target().fetchTimestamp(),
+        restore
+            .findContinuation()
+            .filter(_ -> !lacksState)
+            .map(Continuation::listSnapshotUrls)
+            .orElse(Map.of()));
     if (lacksState) {
       // Until the previous line, a node could register a child that the metadata had lost.
       registry.failChild(reservation);

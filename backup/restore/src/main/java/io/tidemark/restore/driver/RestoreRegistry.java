@@ -8,6 +8,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.registry.task.RestoreReservation;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.TaskSpec;
@@ -71,15 +72,17 @@ final class RestoreRegistry {
   }
 
   /**
-   * Throws {@link InvalidInputException} if the registry would refuse {@code child} at the end of
-   * {@code restore}.
+   * Throws {@link InvalidInputException} if the registry would refuse {@code children} at the end
+   * of {@code restore}.
    */
-  void checkContinuation(RestoreReservation restore, TaskSpec child) {
-    var _ = tasks.readState().reserveRestore(restore).registerContinuation(restore.id(), child);
+  void checkContinuation(RestoreReservation restore, List<TaskSpec> children) {
+    var _ =
+        new TaskDestinations(tasks.readState().reserveRestore(restore))
+            .registerChildren(restore.id(), children);
   }
 
-  void registerContinuation(String restoreId, TaskSpec spec) {
-    tasks.registerContinuation(restoreId, spec);
+  void registerContinuation(String restoreId, List<TaskSpec> children) {
+    tasks.registerContinuation(restoreId, children);
   }
 
   /**
@@ -97,7 +100,10 @@ final class RestoreRegistry {
 
   /** Fails the child of {@code restore}, if one is registered, because its base is erased. */
   void failChild(RestoreReservation restore) {
-    tasks.failTask(restore.deriveChildId(), "the restore whose backup it continued was aborted");
+    tasks.updateDestinations(
+        destinations ->
+            destinations.failTask(
+                restore.deriveChildId(), "the restore whose backup it continued was aborted"));
   }
 
   void addRestore(RestoreReservation restore, RestoreState initialState) {
@@ -144,8 +150,10 @@ final class RestoreRegistry {
         .getState(restoreId);
   }
 
-  void finishRestore(String restoreId, long endTs) {
-    tasks.finishRestore(restoreId, endTs);
+  /** See {@link TaskDestinations#finishRestore}. */
+  void finishRestore(String restoreId, long endTs, Map<IncarnationId, String> snapshotUrls) {
+    tasks.updateDestinations(
+        destinations -> destinations.finishRestore(restoreId, endTs, snapshotUrls));
     deleteState(restoreId);
   }
 

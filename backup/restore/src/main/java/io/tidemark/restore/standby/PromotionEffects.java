@@ -8,16 +8,15 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.catalog.Backup;
-import io.tidemark.catalog.window.Succession;
 import io.tidemark.registry.standby.Promotion;
 import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbySpec;
+import io.tidemark.registry.task.ParentStorages;
 import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.restore.driver.Continuation;
+import io.tidemark.restore.driver.Parents;
 import io.tidemark.restore.read.RecoveryPoint;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
@@ -33,7 +32,7 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
   private final StandbyRecord initialRecord;
   private final StandbySpec spec;
   private final StandbyDriver.Coordinators coordinators;
-  private final Map<String, StandbyBackup> backupsByUrl = new HashMap<>();
+  private @Nullable StandbyBackup backup;
 
   /** {@link #close} closes {@code source}, which is null unless the switchover is planned. */
   PromotionEffects(
@@ -49,11 +48,14 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
   }
 
   StandbyBackup getBackup() {
-    return getBackup(spec.storageUrl());
+    if (backup == null) {
+      backup = StandbyBackup.open(initialRecord);
+    }
+    return backup;
   }
 
-  StandbyBackup getBackup(String storageUrl) {
-    return backupsByUrl.computeIfAbsent(storageUrl, url -> StandbyBackup.open(initialRecord, url));
+  Parents getParents(ParentStorages storages) {
+    return new Parents(getBackup().location(), storages);
   }
 
   StandbyCluster getSource() {
@@ -82,9 +84,16 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
 
   @Override
   public boolean isCaughtUp(StandbyRecord record) {
-    long checkpointTs = readCheckpointTs(spec.storageUrl());
+    Promotion promotion = requireNonNull(record.promotion());
+    long checkpointTs = getBackup().readCheckpoint().getBaselineTs();
+    // The source would stay fenced for as long as another destination takes to catch up.
     return Timestamps.plus(record.appliedTs(), MAX_CATCH_UP_LAG)
-        >= Math.min(checkpointTs, requireNonNull(record.promotion()).getLimitTs());
+            >= Math.min(checkpointTs, promotion.getLimitTs())
+        && promotion.request().storages().listOtherUrls().stream()
+            .allMatch(
+                url ->
+                    Timestamps.plus(readCheckpointTs(url, promotion), MAX_CATCH_UP_LAG)
+                        >= checkpointTs);
   }
 
   @Override
@@ -102,8 +111,12 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
   }
 
   @Override
-  public long readCheckpointTs(String storageUrl) {
-    return getBackup(storageUrl).readCheckpoint().getBaselineTs();
+  public long readCheckpointTs(String storageUrl, Promotion promotion) {
+    Checkpoint checkpoint =
+        storageUrl.equals(spec.storageUrl())
+            ? getBackup().readCheckpoint()
+            : getParents(promotion.request().storages()).readCheckpoint(storageUrl);
+    return checkpoint.findCheckpointTs().orElse(0);
   }
 
   @Override
@@ -127,23 +140,26 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
 
   @Override
   public OptionalLong recordSuccessor(String storageUrl, Promotion promotion) {
-    Succession succession = getBackup(storageUrl).getSuccession();
-    String clusterId = target.config().clusterId();
-    Optional<String> replacedId = Optional.ofNullable(promotion.request().replacedSuccessor());
     Optional<Checkpoint> ended =
-        succession
-            .tryRecordSuccessor(spec.deriveChildId(), clusterId, replacedId)
-            .filter(
-                _ ->
-                    succession.tryFenceLaterIncarnations(
-                        spec.deriveChildId(), clusterId, replacedId));
+        getParents(promotion.request().storages())
+            .tryRecordSuccessor(
+                storageUrl,
+                spec.deriveChildId(),
+                target.config().clusterId(),
+                Optional.ofNullable(promotion.request().replacedSuccessor()));
     return ended.stream().mapToLong(Checkpoint::getBaselineTs).findFirst();
   }
 
   @Override
-  public Optional<Duration> createChild(StandbyRecord record, long promotedTs) {
+  public Continuation createChildren(StandbyRecord record, Promotion promotion) {
+    long promotedTs = promotion.promotedTs();
     Backup parent = getBackup().openBackup();
-    var child = Continuation.planChild(spec.deriveChildId(), parent, getBackup().location());
+    var child =
+        Continuation.planChild(spec.deriveChildId(), parent, getBackup().location())
+            .withOthers(
+                getParents(promotion.request().storages())
+                    .planOtherChildren(
+                        spec.deriveChildId(), parent, promotedTs, promotion.isDrained()));
     var reservation =
         new RestoreReservation(spec.id(), spec.ranges(), record.incarnation(), promotedTs)
             .withChildName(spec.task());
@@ -153,7 +169,8 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
         reservation,
         target.config().clusterId());
     getBackup().removePins(child.child(), /* keptTs= */ promotedTs);
-    return Optional.ofNullable(child.retention());
+    child.createOtherChildren(reservation, target.config().clusterId());
+    return child;
   }
 
   @Override
@@ -171,7 +188,9 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
 
   @Override
   public void close() {
-    backupsByUrl.values().forEach(StandbyBackup::close);
+    if (backup != null) {
+      backup.close();
+    }
     if (source != null) {
       source.close();
     }

@@ -6,10 +6,9 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.registry.standby.Promotion;
 import io.tidemark.registry.standby.StandbyRecord;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
+import io.tidemark.restore.driver.Continuation;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
@@ -33,7 +32,7 @@ public final class PromotionRunner {
     /** See {@link StandbyStore#drainWrites}. */
     OptionalLong drainSource(Promotion promotion);
 
-    long readCheckpointTs(String storageUrl);
+    long readCheckpointTs(String storageUrl, Promotion promotion);
 
     boolean tryFinalizeFence(Promotion promotion);
 
@@ -42,8 +41,8 @@ public final class PromotionRunner {
     /** Returns the final checkpoint, or empty if the incarnation has another successor. */
     OptionalLong recordSuccessor(String storageUrl, Promotion promotion);
 
-    /** Returns the child's retention, or empty if it keeps everything. */
-    Optional<Duration> createChild(StandbyRecord record, long promotedTs);
+    /** Creates the child in each destination. */
+    Continuation createChildren(StandbyRecord record, Promotion promotion);
 
     /** Returns whether every range is at the promoted time, and the clock past the final one. */
     boolean isApplied(Promotion promotion);
@@ -75,20 +74,22 @@ public final class PromotionRunner {
       }
       case AWAIT_CHECKPOINTS ->
           isComplete =
-              promotion.request().storageUrls().stream()
-                  .allMatch(url -> effects.readCheckpointTs(url) >= promotion.drainedTs());
+              promotion.request().storages().urls().stream()
+                  .allMatch(
+                      url -> effects.readCheckpointTs(url, promotion) >= promotion.drainedTs());
       case FINALIZE_FENCE -> {
         if (!effects.tryFinalizeFence(promotion)) {
           throw finishAbort(record);
         }
       }
       case RECORD_SUCCESSOR -> {
-        List<Long> finalTimestamps = recordSuccessor(record, promotion);
-        completion = stored -> stored.completeRecord(finalTimestamps);
+        Map<String, Long> finalTimestamps = recordSuccessor(record, promotion);
+        completion = stored -> stored.completeRecord(finalTimestamps, record.spec().storageUrl());
       }
       case CREATE_CHILD -> {
-        Duration retention = effects.createChild(record, promotion.promotedTs()).orElse(null);
-        effects.updateRecord(stored -> stored.withChildRetention(retention));
+        Continuation children = effects.createChildren(record, promotion);
+        effects.updateRecord(stored -> stored.withChildRetention(children.retention()));
+        completion = stored -> stored.completeChildren(children.others());
       }
       case AWAIT_APPLY ->
           isComplete = record.appliedTs() >= promotion.promotedTs() && effects.isApplied(promotion);
@@ -101,10 +102,11 @@ public final class PromotionRunner {
     return isComplete;
   }
 
-  private List<Long> recordSuccessor(StandbyRecord record, Promotion promotion) {
-    List<Long> finalTimestamps = new ArrayList<>();
-    for (String url : promotion.request().storageUrls()) {
-      finalTimestamps.add(
+  private Map<String, Long> recordSuccessor(StandbyRecord record, Promotion promotion) {
+    Map<String, Long> finalTimestamps = new LinkedHashMap<>();
+    for (String url : promotion.request().storages().urls()) {
+      finalTimestamps.put(
+          url,
           effects
               .recordSuccessor(url, promotion)
               .orElseThrow(

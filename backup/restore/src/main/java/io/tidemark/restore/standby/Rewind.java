@@ -16,6 +16,7 @@ import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.api.restore.StandbyStore.RewindKind;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Destination;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
@@ -23,13 +24,17 @@ import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.registry.standby.StandbySpec;
 import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskIntent;
+import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.WriteLosses;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The part of a failback that precedes its record: it fences the former source, and saves what the
@@ -79,12 +84,17 @@ final class Rewind {
       var _ = child.openParent(); // Authenticates the link.
     }
     RegistryState tasks = cluster.getTasks().readState();
-    var _ =
-        tasks
-            .setIntent(link.incarnation(), TaskIntent.REMOVE)
-            .reserveRestore(requested.toReservation());
+    var _ = removeTask(tasks, link.incarnation()).reserveRestore(requested.toReservation());
     file.checkCreatable();
-    fenceRanges(link.incarnation());
+    // The groups remember each fence, so no later rewind can begin through another destination.
+    var parent = new BackupLayout(child.layout().task(), link.incarnation());
+    Stream.concat(
+            Stream.of(link.incarnation()),
+            new BackupCatalog(child.store())
+                .readCheckpoint(parent).task().destinations().stream()
+                    .map(Destination::getIncarnationId))
+        .distinct()
+        .forEach(this::fenceRanges);
     RewindKind kind =
         hasBase && hasPublishedWrites(child.openParent())
             ? cluster.store().planRewind(ranges, link.restoredTs())
@@ -97,11 +107,26 @@ final class Rewind {
             exportDifferences(resources, consumer);
           }
         });
-    cluster.getTasks().setIntent(link.incarnation(), TaskIntent.REMOVE);
+    cluster
+        .getTasks()
+        .updateDestinations(current -> removeTask(current.state(), link.incarnation()));
     var rewind = new StandbySpec.Rewind(kind, file.getPath().toAbsolutePath().toString());
     return kind == RewindKind.RESEED
         ? requested.withRewind(rewind, requested.seedIncarnation(), requested.seedTs())
         : requested.withRewind(rewind, child.layout().incarnation(), link.restoredTs());
+  }
+
+  /** Records the removal of {@code member}, and of the other destinations of its task. */
+  private static RegistryState removeTask(RegistryState tasks, IncarnationId member) {
+    RegistryState next = tasks;
+    for (TaskRecord task :
+        tasks
+            .findTask(member)
+            .map(found -> new TaskDestinations(tasks).listCurrent(found.spec()))
+            .orElse(List.of())) {
+      next = next.setIntent(task.getIncarnation(), TaskIntent.REMOVE);
+    }
+    return next;
   }
 
   /**

@@ -33,6 +33,7 @@ import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -56,6 +57,8 @@ public final class StandbyDriver implements AutoCloseable {
    *
    * @param requestedTs 0 for the latest time
    * @param isStorageLost whether the operator states that an unreadable backup will not return
+   * @param storageUrls the storages of the task's other destinations
+   * @param skippedStorages the destinations that the operator states to be lost
    * @param timeout the longest wait in one step
    */
   public record PromotionOptions(
@@ -64,6 +67,8 @@ public final class StandbyDriver implements AutoCloseable {
       long requestedTs,
       @Nullable String replacedSuccessor,
       boolean isStorageLost,
+      List<String> storageUrls,
+      List<String> skippedStorages,
       Duration timeout) {
     public Promotion.Mode mode() {
       if (sourceConfig != null) {

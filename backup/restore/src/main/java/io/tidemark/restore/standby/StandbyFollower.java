@@ -152,7 +152,8 @@ final class StandbyFollower implements AutoCloseable {
           "incarnation %s succeeds the source, and cannot be read yet: %s"
               .formatted(childId, e.getMessage()));
     }
-    if (!child.openParent().layout().incarnation().equals(parentId)
+    if (child.checkpoint().task().parent().isEmpty()
+        || !child.openParent().layout().incarnation().equals(parentId)
         || !standby.ranges().subtract(child.readTaskRanges()).isEmpty()) {
       throw StandbyBlockedException.forMissingSeed(
           "incarnation %s does not continue the standby's ranges".formatted(childId));

@@ -2,12 +2,15 @@ package io.tidemark.restore.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.registry.standby.Promotion;
 import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbySpec;
+import io.tidemark.registry.task.OtherChild;
+import io.tidemark.registry.task.ParentStorages;
 import io.tidemark.restore.driver.Continuation;
 import io.tidemark.restore.operation.Operation;
 import io.tidemark.restore.operation.OperationMachine.GroupState;
@@ -17,6 +20,7 @@ import io.tidemark.restore.operation.OperationMachine.Progress;
 import io.tidemark.restore.operation.OperationRequest;
 import io.tidemark.restore.read.RecoveryPoint;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -108,7 +112,7 @@ final class StandbyOperation implements Operation {
           .getTasks()
           .registerContinuation(
               spec.id(),
-              getChild().createSpec(spec.ranges(), store.fetchTimestamp(), cluster.countNodes()));
+              getChild().createSpecs(spec.ranges(), store.fetchTimestamp(), cluster.countNodes()));
     }
     store.proposePromotion(spec.toStandby(), promotion.promotedTs());
   }
@@ -119,7 +123,8 @@ final class StandbyOperation implements Operation {
         spec.storageUrl(),
         spec.task(),
         record.childRetention(),
-        spec.keysetPath());
+        spec.keysetPath(),
+        requireNonNull(record.promotion()).otherChildren());
   }
 
   @Override
@@ -148,7 +153,13 @@ final class StandbyOperation implements Operation {
   public void removeRecord(Outcome outcome) {
     Promotion promotion = record.promotion();
     boolean hasChild = promotion != null && promotion.continuesBackup();
-    cluster.getTasks().finishRestore(spec.id(), store.fetchTimestamp());
+    long endTs = store.fetchTimestamp();
+    Map<IncarnationId, String> snapshotUrls =
+        hasChild && outcome != Outcome.ABORTED ? getChild().listSnapshotUrls() : Map.of();
+    cluster
+        .getTasks()
+        .updateDestinations(
+            destinations -> destinations.finishRestore(spec.id(), endTs, snapshotUrls));
     if (outcome != Outcome.ABORTED) {
       cluster.getRegistry().updateRecord(spec.id(), StandbyRecord::finishPromotion);
       if (promotion != null && !hasChild) {
@@ -157,8 +168,19 @@ final class StandbyOperation implements Operation {
       return;
     }
     if (hasChild) {
-      cluster.getTasks().failTask(spec.deriveChildId(), "its standby was stopped");
-      getChild().tryCloseChild();
+      cluster
+          .getTasks()
+          .updateDestinations(
+              destinations ->
+                  destinations.failTask(spec.deriveChildId(), "its standby was stopped"));
+      // The promotion may have stopped after it created a child, and before it recorded that.
+      ParentStorages storages = requireNonNull(promotion).request().storages();
+      getChild()
+          .withOthers(
+              storages.otherParents().entrySet().stream()
+                  .map(parent -> new OtherChild(parent.getKey(), parent.getValue(), null))
+                  .toList())
+          .tryCloseChild();
     }
     StandbyBackup.tryRemovePins(record);
     cluster.getRegistry().removeRecord(spec.id());

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.Destination;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.catalog.window.Succession;
 import io.tidemark.registry.standby.Promotion;
@@ -19,20 +21,25 @@ import io.tidemark.registry.standby.Promotion.Mode;
 import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbyRecord.Phase;
 import io.tidemark.registry.standby.StandbySpec;
+import io.tidemark.registry.task.ParentStorages;
+import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.driver.Continuation;
+import io.tidemark.restore.driver.ParentSearch;
+import io.tidemark.restore.driver.Parents;
 import io.tidemark.restore.operation.OperationRunner;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks, decides and runs the promotion of a standby. */
@@ -87,12 +94,12 @@ record StandbyPromoter(
         progress.accept(
             "warning: the replaced switchover may have left the source read-only; run 'tidemark standby promote --abort' with the source's file as --cluster.");
       }
-      Promotion.Request request = createRequest(options, List.of());
+      Promotion.Request request = createRequest(options, ParentStorages.NONE, null);
       return stored -> stored.cancelPromotion(pending).beginPromotion(id, request);
     }
-    List<String> ownUrl = List.of(observed.spec().storageUrl());
-    var _ = observed.beginPromotion(id, createRequest(options, ownUrl));
-    List<String> storageUrls = ownUrl;
+    var storages = ParentStorages.of(observed.spec().storageUrl());
+    String replacedId = options.replacedSuccessor();
+    var _ = observed.beginPromotion(id, createRequest(options, storages, replacedId));
     if (options.mode() != Mode.DETACH && observed.phase() == Phase.FOLLOWING) {
       checkSourceCluster(effects.getBackup().readCheckpoint().task(), options);
     }
@@ -100,14 +107,19 @@ record StandbyPromoter(
       if (options.requestedTs() != 0) {
         effects.getBackup().openBackup().checkTimestamp(options.requestedTs());
       }
-      if (options.mode() == Mode.PLANNED) {
-        storageUrls = listStorageUrls(observed, effects.getSource());
-      }
       if (options.mode() != Mode.DETACH) {
-        checkContinuation(observed, options, storageUrls, effects);
+        storages = findStorages(observed, options, effects);
+        replacedId =
+            effects
+                .getParents(storages)
+                .resolveReplacedId(Optional.ofNullable(replacedId))
+                .orElse(null);
+        checkContinuation(observed, createRequest(options, storages, replacedId), effects);
       }
+    } else {
+      storages = selectResumedStorages(observed, pending, options);
     }
-    Promotion.Request request = createRequest(options, storageUrls);
+    Promotion.Request request = createRequest(options, storages, replacedId);
     // The metadata can have lost an assignment, and the groups cannot.
     long writtenTs = target.store().readWrittenTimes(observed.spec().toStandby()).maxTs();
     return stored -> {
@@ -144,14 +156,16 @@ record StandbyPromoter(
   }
 
   private static Promotion.Request createRequest(
-      StandbyDriver.PromotionOptions options, List<String> storageUrls) {
+      StandbyDriver.PromotionOptions options,
+      ParentStorages storages,
+      @Nullable String replacedId) {
     Path sourceConfig = options.sourceConfig();
     return new Promotion.Request(
         options.mode(),
         options.requestedTs(),
         sourceConfig == null ? null : sourceConfig.toAbsolutePath().toString(),
-        storageUrls,
-        options.replacedSuccessor());
+        storages,
+        replacedId);
   }
 
   private static void checkSourceCluster(
@@ -169,16 +183,62 @@ record StandbyPromoter(
     }
   }
 
-  /** Returns the source's storage, and then the standby's if that may be a copy. */
-  private static List<String> listStorageUrls(StandbyRecord record, StandbyCluster source) {
+  /** Gives up the skipped destinations, and with a lost source also the original of a copy. */
+  private static ParentStorages selectResumedStorages(
+      StandbyRecord record, Promotion pending, StandbyDriver.PromotionOptions options) {
+    ParentStorages storages = pending.request().storages();
+    if (!storages.urls().containsAll(options.storageUrls())) {
+      throw new InvalidInputException(
+          "promotion %s has begun with the storage %s, and cannot take another; afterward run 'tidemark task update --add-storage'"
+              .formatted(pending.id(), String.join(" and ", storages.urls())));
+    }
+    List<String> skipped = options.skippedStorages();
+    return storages.retainUrls(
+        url -> {
+          IncarnationId parent = storages.otherParents().get(url);
+          return parent == null
+              ? url.equals(record.spec().storageUrl())
+                  || options.storageUrls().contains(url)
+                  || (options.mode() == pending.request().mode() && !skipped.contains(url))
+              : !skipped.contains(url) && !skipped.contains(parent.value());
+        });
+  }
+
+  private static ParentStorages findStorages(
+      StandbyRecord record, StandbyDriver.PromotionOptions options, PromotionEffects effects) {
+    StandbyBackup backup = effects.getBackup();
+    var search =
+        new ParentSearch(
+            backup.store(),
+            backup.location(),
+            backup.readCheckpoint(),
+            options.storageUrls(),
+            options.skippedStorages());
+    if (options.mode() != Mode.PLANNED) {
+      return search.findParents();
+    }
+    List<Destination> destinations = new ArrayList<>();
+    for (TaskRecord task : listSourceDestinations(record, effects.getSource())) {
+      var destination = new Destination(task.getIncarnation().value(), task.spec().storageUrl());
+      if (task.hasFailed() && !search.isSkipped(destination)) {
+        throw new InvalidInputException(
+            "destination %s has failed, so it cannot get the source's last writes; pass it with --skip-storage"
+                .formatted(destination.storageUrl()));
+      }
+      destinations.add(destination);
+    }
+    return search.findParents(destinations);
+  }
+
+  private static List<TaskRecord> listSourceDestinations(
+      StandbyRecord record, StandbyCluster source) {
     source
         .metadata()
         .getClusterVersion()
         .requireVersion(ProtocolVersion.V4, "a planned switchover");
+    RegistryState registry = source.getTasks().readState();
     TaskRecord task =
-        source
-            .getTasks()
-            .readState()
+        registry
             .findTask(record.incarnation())
             .filter(found -> found.isLive() && found.intent() == TaskIntent.RUN)
             .orElseThrow(
@@ -186,25 +246,20 @@ record StandbyPromoter(
                     new InvalidInputException(
                         "cluster '%s' does not run incarnation %s, so its last writes would not reach the standby; resume the task, or give them up with --lost-cluster"
                             .formatted(source.config().clusterId(), record.incarnation())));
-    return Stream.of(task.spec().storageUrl(), record.spec().storageUrl()).distinct().toList();
+    return new TaskDestinations(registry).listCurrent(task.spec());
   }
 
   private void checkContinuation(
-      StandbyRecord record,
-      StandbyDriver.PromotionOptions options,
-      List<String> storageUrls,
-      PromotionEffects effects) {
+      StandbyRecord record, Promotion.Request request, PromotionEffects effects) {
     StandbySpec spec = record.spec();
-    for (String url : storageUrls) {
-      effects
-          .getBackup(url)
-          .getSuccession()
-          .checkSuccessor(
-              target.config().clusterId(), Optional.ofNullable(options.replacedSuccessor()));
-    }
+    Parents parents = effects.getParents(request.storages());
+    parents.checkTakeover(
+        spec.deriveChildId(),
+        target.config().clusterId(),
+        Optional.ofNullable(request.replacedSuccessor()));
     StandbyBackup backup = effects.getBackup();
     for (Checkpoint later : backup.getSuccession().listLaterIncarnations()) {
-      if (options.requestedTs() == 0
+      if (request.requestedTs() == 0
           && later.getBaselineTs() > backup.readCheckpoint().getBaselineTs()
           && later.publication().isPresent()) {
         throw new InvalidInputException(
@@ -220,13 +275,30 @@ record StandbyPromoter(
     TaskSpec child =
         continuation.createSpec(
             spec.ranges(), target.store().fetchTimestamp(), target.countNodes());
-    var _ = target.getTasks().readState().registerContinuation(spec.id(), child);
+    var _ =
+        new TaskDestinations(target.getTasks().readState())
+            .registerChildren(spec.id(), request.storages().createSpecs(child));
     coordinators.checkAdmission(target.config(), child);
     continuation.checkStorage(backup.store());
-    if (options.mode() == Mode.LOST_CLUSTER
+    if (request.mode() == Mode.LOST_CLUSTER && request.requestedTs() == 0) {
+      warnAboutNewerDestinations(parents, backup.readCheckpoint().getBaselineTs());
+    }
+    if (request.storages().urls().size() == 1
+        && request.mode() == Mode.LOST_CLUSTER
         && backup.store().containsObject(backup.location().layout().getCopyMarkerName())) {
       progress.accept(
           "warning: the standby reads a copy, which the source does not. If the source returns, it takes writes.");
+    }
+  }
+
+  private void warnAboutNewerDestinations(Parents parents, long ownTs) {
+    for (String url : parents.storages().listOtherUrls()) {
+      long otherTs = parents.readCheckpoint(url).findCheckpointTs().orElse(0);
+      if (otherTs > ownTs) {
+        progress.accept(
+            "warning: the standby's destination ends at %s, and %s at %s. The promotion gives up the writes between; a restore from that one keeps them."
+                .formatted(Timestamps.format(ownTs), url, Timestamps.format(otherTs)));
+      }
     }
   }
 
@@ -263,8 +335,13 @@ record StandbyPromoter(
   }
 
   private static String describeWait(StandbyRecord record, Promotion.Step step) {
+    List<String> urls = requireNonNull(record.promotion()).request().storages().urls();
+    String backups = "the backup in " + String.join(" and in ", urls);
     if (step == Promotion.Step.AWAIT_CHECKPOINTS) {
-      return "the backup to pass the source's last commit, while the source refuses writes";
+      return backups + " to pass the source's last commit, while the source refuses writes";
+    }
+    if (step == Promotion.Step.CATCH_UP && urls.size() > 1 && record.blocker() == null) {
+      return "the standby and %s to catch up".formatted(backups);
     }
     return "the standby, which has applied %s%s"
         .formatted(
@@ -287,7 +364,14 @@ record StandbyPromoter(
         checkSourceCluster(
             effects.getBackup().readCheckpoint().task(),
             new StandbyDriver.PromotionOptions(
-                configFile, null, 0, null, /* isStorageLost= */ false, Duration.ZERO));
+                configFile,
+                null,
+                0,
+                null,
+                /* isStorageLost= */ false,
+                List.of(),
+                List.of(),
+                Duration.ZERO));
       }
       new PromotionRunner(effects).abortPromotion(record);
       return true;

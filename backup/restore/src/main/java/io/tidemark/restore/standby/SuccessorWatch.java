@@ -177,8 +177,11 @@ public final class SuccessorWatch implements AutoCloseable {
       if (found != null && !isReplicated && replicatesFence) {
         try (StandbyStore store = storeOpener.get()) {
           store.setFinalFence(found);
-          isReplicated = true;
         }
+        // The successor has not ended a destination that it skipped.
+        registry.updateDestinations(
+            destinations -> destinations.failTask(spec.getTaskId(), found.reason()));
+        isReplicated = true;
       }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import io.tidemark.registry.standby.Promotion;
 import io.tidemark.registry.standby.Promotion.Mode;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,7 +26,7 @@ class PromotionSimulationTest {
   private static final int UNLIMITED_CALLS = Integer.MAX_VALUE;
 
   /** More than a command makes without interference. */
-  private static final int MAX_CALL_COUNT = 45;
+  private static final int MAX_CALL_COUNT = 50;
 
   @ParameterizedTest
   @EnumSource
@@ -65,18 +67,23 @@ class PromotionSimulationTest {
       } catch (AssertionError e) {
         throw new AssertionError("seed %d: %s".formatted(seed, e.getMessage()), e);
       }
-      outcomes.add("successor " + run.source.successor);
+      outcomes.add("successor " + run.source.first.successor);
+      Stream.of(run.first, run.second)
+          .flatMap(site -> Stream.ofNullable(site.record.promotion()))
+          .flatMap(promotion -> promotion.otherChildren().stream())
+          .forEach(child -> outcomes.add(child.baseTs() == null ? "base snapshot" : "continued"));
       outcomes.add("aborts " + Math.min(1, run.abortedIds.size()));
     }
-    assertThat(outcomes).contains("successor first", "successor second", "aborts 1");
+    assertThat(outcomes)
+        .contains("successor first", "successor second", "aborts 1", "base snapshot", "continued");
   }
 
   private static final class Run {
     final Random random;
     final Scheduler scheduler;
     final SourceSite source = new SourceSite();
-    final StandbySite first = new StandbySite("first", source);
-    final StandbySite second = new StandbySite("second", source);
+    final StandbySite first = new StandbySite("first", source, source.first);
+    final StandbySite second = new StandbySite("second", source, source.second);
     final Set<String> abortedIds = new HashSet<>();
 
     Run(long seed) {
@@ -93,7 +100,7 @@ class PromotionSimulationTest {
               if (random.nextInt(3) > 0) {
                 source.commitWrite();
               } else {
-                source.publishCheckpoint();
+                (random.nextBoolean() ? source.first : source.second).publishCheckpoint();
               }
             }
           });
@@ -106,7 +113,7 @@ class PromotionSimulationTest {
       for (int count = random.nextInt(4); count >= 0; count--) {
         StandbySite site = random.nextInt(4) == 0 ? second : first;
         int callCount = random.nextInt(MAX_CALL_COUNT);
-        long requestedTs = random.nextInt(8) == 0 ? source.checkpointTs : 0;
+        long requestedTs = random.nextInt(8) == 0 ? site.own.checkpointTs : 0;
         switch (random.nextInt(10)) {
           case 0 -> addPromotion(site, Mode.DETACH, requestedTs, callCount);
           case 1 -> addPromotion(site, Mode.LOST_CLUSTER, requestedTs, callCount);
@@ -125,7 +132,8 @@ class PromotionSimulationTest {
                   requestedTs,
                   beginCall,
                   () -> {
-                    source.publishCheckpoint();
+                    site.own.publishCheckpoint();
+                    site.other.publishCheckpoint();
                     site.applyPeriod(() -> {});
                   }));
     }
@@ -147,12 +155,13 @@ class PromotionSimulationTest {
         }
         assertThat(site.isCommitting() || site.record.promotion() == null).isTrue();
       }
-      if (source.successor == null) {
+      if (source.first.successor == null) {
         assertThat(source.groups)
             .as("a source without a successor")
             .allMatch(SourceSite::isWritable);
       } else {
-        assertThat((source.successor.equals("first") ? first : second).isCommitting()).isTrue();
+        assertThat((source.first.successor.equals("first") ? first : second).isCommitting())
+            .isTrue();
       }
     }
 
@@ -164,12 +173,27 @@ class PromotionSimulationTest {
       }
     }
 
+    /** The other destination's child must begin with the state that the standby has. */
+    private void checkOtherBase(StandbySite site, Promotion promotion) {
+      Long baseTs = Iterables.getOnlyElement(promotion.otherChildren()).baseTs();
+      if (baseTs == null) {
+        assertThat(promotion.isDrained()).isFalse();
+      } else {
+        assertThat(baseTs).isLessThanOrEqualTo(site.other.checkpointTs);
+        assertThat(Math.min(baseTs, source.lastCommitTs))
+            .isEqualTo(Math.min(promotion.promotedTs(), source.lastCommitTs));
+      }
+    }
+
     private void checkPromotion(StandbySite site, Promotion promotion) {
       assertThat(site.listWrittenTimestamps()).containsOnly(promotion.promotedTs());
       if (promotion.continuesBackup()) {
-        assertThat(source.successor).isEqualTo(site.record.spec().id());
+        assertThat(List.of(site.own, site.other))
+            .allMatch(ended -> site.record.spec().id().equals(ended.successor));
         assertThat(site.childBaseTs).isEqualTo(promotion.promotedTs());
-        assertThat(promotion.finalTs()).isEqualTo(source.checkpointTs);
+        assertThat(promotion.finalTs())
+            .isEqualTo(Math.max(site.own.checkpointTs, site.other.checkpointTs));
+        checkOtherBase(site, promotion);
       }
       if (promotion.request().mode() == Mode.PLANNED) {
         assertThat(abortedIds).doesNotContain(promotion.id());

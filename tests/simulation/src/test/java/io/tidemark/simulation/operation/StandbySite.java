@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
-import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
@@ -15,9 +14,14 @@ import io.tidemark.api.proto.RangeRole.Phase;
 import io.tidemark.registry.standby.Promotion;
 import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbySpec;
+import io.tidemark.registry.task.OtherChild;
+import io.tidemark.registry.task.ParentStorages;
+import io.tidemark.restore.driver.Continuation;
+import io.tidemark.restore.driver.Parents;
 import io.tidemark.restore.standby.PromotionRunner;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -36,20 +40,24 @@ final class StandbySite {
 
   StandbyRecord record;
   long childBaseTs;
+  final SourceSite.Destination own;
+  final SourceSite.Destination other;
 
-  StandbySite(String name, SourceSite source) {
+  StandbySite(String name, SourceSite source, SourceSite.Destination own) {
+    this.own = own;
+    other = own == source.first ? source.second : source.first;
     this.name = name;
     this.source = source;
     var spec =
         new StandbySpec(
             name,
-            "file:///backup",
+            own.url,
             new TaskName("task"),
             null,
             KeyRanges.ALL,
             /* hasAllRanges= */ true,
             Duration.ZERO,
-            new IncarnationId("parent"),
+            own.getIncarnation(),
             SourceSite.SEED_TS,
             null);
     record = StandbyRecord.createInitial(spec).recordApplied(SourceSite.SEED_TS);
@@ -68,7 +76,7 @@ final class StandbySite {
     beginCall.run();
     StandbyRecord observed = record;
     beginCall.run();
-    long untilTs = observed.selectLimitTs(source.checkpointTs, Long.MAX_VALUE);
+    long untilTs = observed.selectLimitTs(own.checkpointTs, Long.MAX_VALUE);
     beginCall.run();
     record = record.assignPeriod(untilTs);
     if (record.assignedTs() >= untilTs) {
@@ -84,7 +92,11 @@ final class StandbySite {
   /** Runs a promotion up to its commit, unless it is refused. {@code awaitServers} ends a wait. */
   void runPromotion(
       Promotion.Mode mode, long requestedTs, Runnable beginCall, Runnable awaitServers) {
-    var request = new Promotion.Request(mode, requestedTs, null, List.of("file:///backup"), null);
+    var storages =
+        new ParentStorages(
+            List.of(source.first.url, source.second.url),
+            Map.of(other.url, other.getIncarnation()));
+    var request = new Promotion.Request(mode, requestedTs, null, storages, null);
     var runner = new PromotionRunner(new Effects(beginCall));
     try {
       beginCall.run();
@@ -178,8 +190,8 @@ final class StandbySite {
     }
 
     @Override
-    public long readCheckpointTs(String storageUrl) {
-      return call(() -> source.checkpointTs);
+    public long readCheckpointTs(String storageUrl, Promotion promotion) {
+      return call(() -> source.getDestination(storageUrl).checkpointTs);
     }
 
     @Override
@@ -195,17 +207,31 @@ final class StandbySite {
     @Override
     public OptionalLong recordSuccessor(String storageUrl, Promotion promotion) {
       beginCall.run();
-      source.successor = requireNonNullElse(source.successor, name);
-      return name.equals(source.successor)
-          ? OptionalLong.of(source.checkpointTs)
+      SourceSite.Destination ended = source.getDestination(storageUrl);
+      ended.successor = requireNonNullElse(ended.successor, name);
+      return name.equals(ended.successor)
+          ? OptionalLong.of(ended.checkpointTs)
           : OptionalLong.empty();
     }
 
     @Override
-    public Optional<Duration> createChild(StandbyRecord observed, long promotedTs) {
+    public Continuation createChildren(StandbyRecord observed, Promotion promotion) {
       beginCall.run();
-      childBaseTs = childBaseTs == 0 ? promotedTs : childBaseTs;
-      return Optional.empty();
+      childBaseTs = childBaseTs == 0 ? promotion.promotedTs() : childBaseTs;
+      Optional<Long> otherBaseTs =
+          Parents.selectBaseTs(
+              own.toCheckpoint(),
+              other.toCheckpoint(),
+              SourceSite.SEED_TS,
+              promotion.promotedTs(),
+              promotion.isDrained());
+      return new Continuation(
+          observed.spec().deriveChildId(),
+          own.url,
+          observed.spec().task(),
+          null,
+          null,
+          List.of(new OtherChild(other.url, other.getIncarnation(), otherBaseTs.orElse(null))));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.BackupLocation;
+import io.tidemark.catalog.DestinationSelector;
 import io.tidemark.catalog.HistoryPeriod;
 import io.tidemark.catalog.IncarnationSelector;
 import io.tidemark.storage.ObjectStore;
@@ -70,6 +71,18 @@ public final class BackupOptions extends StorageOption {
     } catch (TidemarkException _) {
       return false;
     }
+  }
+
+  /**
+   * Chooses among several {@code --storage}, and returns the choice. Later calls read only that.
+   */
+  DestinationSelector.Candidate selectDestination(OptionalLong timestamp) {
+    DestinationSelector.Candidate selected =
+        new DestinationSelector(listStorageUrls(), task, getIncarnation(), loadEncryption())
+            .selectForTime(timestamp);
+    selectStorage(selected.storageUrl());
+    incarnation = selected.getIncarnation();
+    return selected;
   }
 
   public IncarnationSelector createSelector(ObjectStore store) {

@@ -12,6 +12,7 @@ import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.store.ClientAdapter;
 import io.tidemark.api.store.LogicalAdapter;
 import io.tidemark.catalog.BackupLocation;
+import io.tidemark.catalog.DestinationSelector;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.coordinator.client.TaskAdminClient;
@@ -33,6 +34,7 @@ import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,8 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = {
       "Restore the state of a backup at a time into a cluster whose ranges are empty.",
-      "The target's nodes read the storage with their own AWS configuration, and the keyset at the same path. Run the same command again to resume."
+      "The target's nodes read the storage with their own AWS configuration, and the keyset at the same path. Run the same command again to resume.",
+      "Repeat --storage for the destinations of a task: the command reads one that has the time, and for latest the newest."
     },
     footer = {
       "  tidemark restore --storage s3://backups/prod --task payments --to latest --cluster new.toml",
@@ -56,6 +59,7 @@ import picocli.CommandLine.Option;
     })
 public final class RestoreCommand extends BaseCommand {
   private record Result(
+      String storageUrl,
       String incarnation,
       @JsonTimestamp long restoredTs,
       String checksum,
@@ -162,6 +166,13 @@ public final class RestoreCommand extends BaseCommand {
   private @Nullable String replacedSuccessor;
 
   @Option(
+      names = "--skip-storage",
+      paramLabel = "URL",
+      description =
+          "With --continue-backup, state that this destination of the task is lost. Each other one must be named with --storage. Repeatable.")
+  private List<String> skippedStorages = new ArrayList<>();
+
+  @Option(
       names = "--abort",
       description = "Erase the task's unfinished restore and release its ranges.")
   private boolean abort;
@@ -173,6 +184,9 @@ public final class RestoreCommand extends BaseCommand {
     }
     if (!continuesBackup && (lostClusterId != null || replacedSuccessor != null)) {
       throw createUsageError("--lost-cluster and --replace-successor need --continue-backup");
+    }
+    if (!continuesBackup && !skippedStorages.isEmpty()) {
+      throw createUsageError("--skip-storage needs --continue-backup");
     }
     if (continuesBackup && addedPrefix != null) {
       throw createUsageError("--add-prefix and --continue-backup are mutually exclusive");
@@ -197,6 +211,7 @@ public final class RestoreCommand extends BaseCommand {
         throw createUsageError(
             "--continue-backup needs --cluster; after a restore with --target, start a new task");
       }
+      selectDestination(Optional.empty());
       if (!(adapter instanceof LogicalAdapter<?> logical)) {
         restoreThroughAdapter(targetUrl, requireNonNull(target), ranges);
       } else if (ranges.equals(KeyRanges.ALL) && !keepsRevision) {
@@ -215,6 +230,7 @@ public final class RestoreCommand extends BaseCommand {
     }
     ClusterConfig config = ClusterConfig.load(targetConfig);
     if (addedPrefix != null) {
+      selectDestination(Optional.empty());
       restoreUnderPrefix(config, ranges, rangeOptions.getEncoding().parseKey(addedPrefix));
       return;
     }
@@ -224,9 +240,28 @@ public final class RestoreCommand extends BaseCommand {
             driver.abortRestores(backupOptions.getTask(), backupOptions.getIncarnation(), ranges);
         printAbortResult(count);
       } else {
+        selectDestination(
+            driver.findResumedStorage(backupOptions.getTask(), backupOptions.listStorageUrls()));
         restoreBackup(driver, requireNonNull(target), ranges);
       }
     }
+  }
+
+  /** Chooses among several {@code --storage}. An unfinished restore keeps {@code resumedUrl}. */
+  private void selectDestination(Optional<String> resumedUrl) {
+    List<String> urls = backupOptions.listStorageUrls();
+    if (urls.size() == 1) {
+      return;
+    }
+    if (abort || resumedUrl.isPresent()) {
+      backupOptions.selectStorage(resumedUrl.orElse(urls.getFirst()));
+      return;
+    }
+    DestinationSelector.Candidate selected =
+        backupOptions.selectDestination(requireNonNull(target).findTimestamp());
+    printProgress(
+        "Reading incarnation %s from %s."
+            .formatted(selected.getIncarnation(), selected.storageUrl()));
   }
 
   /** Throws if the coordinators of {@code config} cannot run {@code child}. */
@@ -414,6 +449,7 @@ public final class RestoreCommand extends BaseCommand {
     ScanTotals totals = restored.totals();
     var result =
         new Result(
+            backupOptions.getStorageUrl(),
             restored.incarnation().value(),
             restored.restoredTs(),
             restored.checksum().toString(),
@@ -464,7 +500,13 @@ public final class RestoreCommand extends BaseCommand {
               recoveryTarget,
               ranges,
               continuesBackup,
-              continuesBackup ? new Takeover(lostClusterId, replacedSuccessor) : null);
+              continuesBackup
+                  ? new Takeover(
+                      lostClusterId,
+                      replacedSuccessor,
+                      backupOptions.listStorageUrls(),
+                      skippedStorages)
+                  : null);
       RestoreResult restored =
           dryRun
               ? driver.runDryRun(store, request, progress)

@@ -13,13 +13,20 @@ import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.registry.standby.Promotion;
 import io.tidemark.registry.standby.StandbyRecord;
+import io.tidemark.registry.standby.StandbySpec;
+import io.tidemark.registry.task.OtherChild;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.standby.StandbyDriver;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.JsonTimestamp;
+import io.tidemark.storage.StorageUrl;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,7 +49,52 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
       double elapsedSeconds,
       @JsonTimestamp @Nullable Long finalCheckpointTs,
       @Nullable String childIncarnation,
+      List<DestinationResult> destinations,
       boolean dryRun) {}
+
+  /** {@code childIncarnation} is null where the backup is not continued. */
+  private record DestinationResult(
+      String storageUrl,
+      @JsonTimestamp long finalCheckpointTs,
+      @Nullable String childIncarnation,
+      boolean takesSnapshot) {
+    static List<DestinationResult> listResults(StandbySpec spec, Promotion promotion) {
+      List<DestinationResult> results = new ArrayList<>();
+      promotion
+          .finalTimestamps()
+          .forEach(
+              (url, finalTs) -> {
+                Optional<OtherChild> other =
+                    promotion.otherChildren().stream()
+                        .filter(child -> child.storageUrl().equals(url))
+                        .findFirst();
+                boolean hasChild = other.isPresent() || url.equals(spec.storageUrl());
+                results.add(
+                    new DestinationResult(
+                        url,
+                        finalTs,
+                        hasChild
+                            ? other
+                                .map(
+                                    child ->
+                                        OtherChild.deriveId(spec.deriveChildId(), child.parent()))
+                                .orElse(spec.deriveChildId())
+                                .value()
+                            : null,
+                        other.filter(child -> child.baseTs() == null).isPresent()));
+              });
+      return results;
+    }
+
+    String formatText() {
+      return "The backup in %s has ended at %s."
+              .formatted(storageUrl, Timestamps.format(finalCheckpointTs))
+          + (childIncarnation == null
+              ? ""
+              : " It continues as incarnation %s%s."
+                  .formatted(childIncarnation, takesSnapshot ? ", with a new base snapshot" : ""));
+    }
+  }
 
   private record AbortResult(int abortedCount) {}
 
@@ -90,6 +142,20 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
   private @Nullable String replacedSuccessor;
 
   @Option(
+      names = "--storage",
+      paramLabel = "URL",
+      description =
+          "Another destination of the task, which is ended and continued too. Repeatable. With --source-cluster, the default is the source's URL.")
+  private List<String> storageUrls = new ArrayList<>();
+
+  @Option(
+      names = "--skip-storage",
+      paramLabel = "URL",
+      description =
+          "State that this destination of the task is lost. It is neither ended nor continued. Repeatable.")
+  private List<String> skippedStorages = new ArrayList<>();
+
+  @Option(
       names = "--abort",
       description =
           "Make the source of a planned switchover writable again, unless that is final. If the standby is lost, pass the source's file as --cluster.")
@@ -119,6 +185,10 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
     if (replacedSuccessor != null && (isDetaching || isAborting)) {
       throw createUsageError("--replace-successor excludes --detach and --abort");
     }
+    if ((isDetaching || isAborting) && !(storageUrls.isEmpty() && skippedStorages.isEmpty())) {
+      throw createUsageError("--storage and --skip-storage exclude --detach and --abort");
+    }
+    storageUrls.forEach(StorageUrl::checkNewUrl);
     if (isStorageLost && !isDetaching) {
       throw createUsageError("--lost-storage needs --detach");
     }
@@ -147,6 +217,8 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
                 requireNonNullElse(requestedTs, 0L),
                 replacedSuccessor,
                 isStorageLost,
+                storageUrls,
+                skippedStorages,
                 timeout),
             !isConfirmed,
             new CoordinatorCalls(),
@@ -159,6 +231,7 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
             stopwatch.elapsed().toMillis() / 1e3,
             hasChild ? promotion.finalTs() : null,
             hasChild ? record.spec().deriveChildId().value() : null,
+            hasChild ? DestinationResult.listResults(record.spec(), promotion) : List.of(),
             !isConfirmed);
     String time =
         promotion.promotedTs() == 0
@@ -173,11 +246,9 @@ final class StandbyPromoteCommand extends StandbyClusterCommand {
             ? "Dry run; add --yes to promote the standby at %s.".formatted(time)
             : "Promoted the standby at %s in %.1f s.%n".formatted(time, result.elapsedSeconds())
                 + (hasChild
-                    ? "Incarnation %s has ended at %s. The backup continues as incarnation %s."
-                        .formatted(
-                            record.incarnation(),
-                            Timestamps.format(promotion.finalTs()),
-                            result.childIncarnation())
+                    ? result.destinations().stream()
+                        .map(DestinationResult::formatText)
+                        .collect(Collectors.joining("\n"))
                     : "This cluster is not backed up."));
   }
 
