@@ -246,6 +246,15 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getSnapshotDirectory(snapshotTs) + "parts/";
   }
 
+  /** Returns the directory of a snapshot's images. No reader needs its objects. */
+  public String getImageDirectory(long snapshotTs) {
+    return getSnapshotDirectory(snapshotTs) + "images/";
+  }
+
+  public static boolean isImageObjectName(String name) {
+    return name.endsWith(".image") || name.endsWith(".image-list");
+  }
+
   /** Returns a new, unique name for a data file of the snapshot. */
   public String generateSnapshotFileName(long snapshotTs) {
     return getSnapshotDataDirectory(snapshotTs) + UUID.randomUUID() + ".snapshot";

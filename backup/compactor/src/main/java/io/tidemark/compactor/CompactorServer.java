@@ -64,6 +64,7 @@ public final class CompactorServer implements ElectionListener {
   private final TaskRegistry registry;
   private final DocumentDirectory<TaskSpec> maintainedTasks;
   private final MaintenanceSchedule schedule;
+  private final ImageBuilder imageBuilder;
   private final Duration pollInterval;
   private final Duration inventoryInterval;
 
@@ -83,6 +84,7 @@ public final class CompactorServer implements ElectionListener {
     schedule =
         new MaintenanceSchedule(
             new BackupMaintainer(config, resources), config, InstantSource.system());
+    imageBuilder = new ImageBuilder(resources);
     pollInterval =
         Comparators.min(
             config.compactionInterval().dividedBy(POLLS_PER_COMPACTION_INTERVAL),
@@ -106,10 +108,7 @@ public final class CompactorServer implements ElectionListener {
     Candidate candidate =
         metadata.getElection(MemberRole.COMPACTOR).joinElection(context.getName(), server);
     PeriodicTask snapshotTask =
-        PeriodicTask.start(
-            "build-snapshots",
-            server.pollInterval,
-            () -> server.maintainBackups(MaintenanceStep.SNAPSHOT));
+        PeriodicTask.start("build-snapshots", server.pollInterval, server::buildSnapshots);
     PeriodicTask recentLogTask =
         PeriodicTask.start(
             "add-recent-logs",
@@ -172,6 +171,21 @@ public final class CompactorServer implements ElectionListener {
     termTasks.forEach(PeriodicTask::close);
     termTasks.clear();
     CompactorMetrics.removeTasks(_ -> true);
+  }
+
+  /** The two builds take turns, because each may use a quarter of the heap. */
+  private void buildSnapshots() {
+    maintainBackups(MaintenanceStep.SNAPSHOT);
+    if (schedule.config().snapshotImages()) {
+      maintainTasks(
+          spec ->
+              TaskBackups.applyIfPublished(
+                  spec,
+                  backup -> {
+                    imageBuilder.buildImages(backup);
+                    return backup;
+                  }));
+    }
   }
 
   /**

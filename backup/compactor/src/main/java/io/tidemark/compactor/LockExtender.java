@@ -145,6 +145,9 @@ public final class LockExtender {
   }
 
   private static boolean needsLock(ObjectVersion version, Instant now) {
+    if (BackupLayout.isImageObjectName(version.name())) {
+      return false;
+    }
     if (version.endTime().isEmpty()) {
       // The next pass finds such a segment deleted, and then needs only one request to lock it.
       return !BackupLayout.isSegmentName(version.name())

@@ -53,10 +53,17 @@ public final class TestBackup {
   private final Encryption encryption;
   private final List<Change> history = new ArrayList<>();
   private final Map<GroupId, OffsetRange> flushedStreams = new HashMap<>();
-  private long currentTs = START_TS;
+  private final long startTs;
+  private long currentTs;
   private long nextRunId;
 
   public TestBackup(Path directory, Encryption encryption) {
+    this(directory, encryption, START_TS);
+  }
+
+  public TestBackup(Path directory, Encryption encryption, long startTs) {
+    this.startTs = startTs;
+    this.currentTs = startTs;
     this.directory = directory;
     this.store = ObjectStores.open("file://" + directory);
     this.encryption = encryption;
@@ -91,14 +98,14 @@ public final class TestBackup {
     for (KeyRange range : fileRanges) {
       SealedFile file =
           createWriter(Stream.of(state).filter(change -> range.contains(change.key())))
-              .sealSnapshotFile(START_TS, KeyRanges.of(range));
-      String name = LAYOUT.generateSnapshotFileName(START_TS);
+              .sealSnapshotFile(startTs, KeyRanges.of(range));
+      String name = LAYOUT.generateSnapshotFileName(startTs);
       store.putImmutable(name, file.content());
       files.add(file.metadata().toReference(name));
     }
     store.putImmutable(
-        LAYOUT.getManifestName(START_TS),
-        createWriter(Stream.of()).sealManifest(START_TS, taskRanges, files).content());
+        LAYOUT.getManifestName(startTs),
+        createWriter(Stream.of()).sealManifest(startTs, taskRanges, files).content());
   }
 
   public void writeSnapshot(Change... state) {
@@ -116,10 +123,10 @@ public final class TestBackup {
             LAYOUT.task(),
             LAYOUT.incarnation(),
             "source",
-            START_TS,
+            startTs,
             Optional.empty(),
             encryption.isEnabled());
-    String snapshot = LAYOUT.toRelativeName(LAYOUT.getManifestName(START_TS));
+    String snapshot = LAYOUT.toRelativeName(LAYOUT.getManifestName(startTs));
     var checkpoint =
         Checkpoint.createSynthetic(
             task, new Publication(checkpointTs, snapshot, flushedStreams, lineages));
@@ -220,7 +227,7 @@ public final class TestBackup {
     /** Uploads a segment with a delta report, and returns its name. */
     @CanIgnoreReturnValue
     public String flushSegment() {
-      return flushSegment(START_TS, List.of());
+      return flushSegment(startTs, List.of());
     }
 
     @CanIgnoreReturnValue

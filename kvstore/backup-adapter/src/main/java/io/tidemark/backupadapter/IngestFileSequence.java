@@ -3,7 +3,12 @@ package io.tidemark.backupadapter;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.engine.IngestFileWriter;
 import io.tidemark.engine.mvcc.Version;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes ascending versions into consecutive SST files of a limited size. Not thread-safe. */
@@ -13,10 +18,29 @@ final class IngestFileSequence implements RestoreSink.VersionWriter, AutoCloseab
   private @Nullable IngestFileWriter file;
   private long rowBytes;
 
-  /** {@code consumer} finishes each file, which is closed afterward. */
-  IngestFileSequence(long maxRowBytes, Consumer<IngestFileWriter> consumer) {
+  private IngestFileSequence(long maxRowBytes, Consumer<IngestFileWriter> consumer) {
     this.maxRowBytes = maxRowBytes;
     this.consumer = consumer;
+  }
+
+  /** {@code consumer} finishes each file, which is closed afterward. */
+  static void buildFiles(
+      Consumer<RestoreSink.VersionWriter> producer,
+      long maxRowBytes,
+      Consumer<IngestFileWriter> consumer) {
+    try (var files = new IngestFileSequence(maxRowBytes, consumer)) {
+      producer.accept(files);
+      files.finishFile();
+    }
+  }
+
+  /** Finishes {@code file}, and passes its contents and its size to {@code consumer}. */
+  static void readFile(IngestFileWriter file, ObjLongConsumer<InputStream> consumer) {
+    try (var contents = new FileInputStream(file.finishInPlace().toFile())) {
+      consumer.accept(contents, contents.getChannel().size());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -34,7 +58,7 @@ final class IngestFileSequence implements RestoreSink.VersionWriter, AutoCloseab
   }
 
   /** Passes the current file to the consumer, if there is one. */
-  void finishFile() {
+  private void finishFile() {
     if (file != null) {
       consumer.accept(file);
       close();

@@ -13,6 +13,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
+import io.tidemark.api.proto.Mutation;
 import io.tidemark.engine.storage.Storage;
 import io.tidemark.engine.storage.Table;
 import io.tidemark.protocol.DamagedFileException;
@@ -103,12 +104,44 @@ class RocksStorageTest {
     Path file = Files.write(directory.resolve("attachment"), contents);
 
     assertThatThrownBy(
-            () -> storage.ingestAttachment(Table.LATEST, KeyRanges.ALL, file, invalidChecksum))
+            () ->
+                storage.ingestAttachment(
+                    Table.LATEST, KeyRanges.ALL, file, invalidChecksum, List.of()))
         .isInstanceOf(InvalidInputException.class);
     assertThatThrownBy(
-            () -> storage.ingestAttachment(Table.LATEST, KeyRanges.ALL, file, intactChecksum))
+            () ->
+                storage.ingestAttachment(
+                    Table.LATEST, KeyRanges.ALL, file, intactChecksum, List.of()))
         .isInstanceOf(UncheckedIOException.class)
         .hasCauseInstanceOf(DamagedFileException.class);
+  }
+
+  @Test
+  void overlayReplacesRowsAlsoWhenItsFileIsIngestedAgain() throws IOException {
+    List<Mutation> overlay = List.of(createMutation("a", "added"), createMutation("m", null));
+
+    for (int round = 0; round < 2; round++) {
+      ingestWithOverlay("m", KeyRanges.ALL, overlay);
+      ingestWithOverlay("x", KeyRanges.ALL, List.of(createMutation("x", "replaced")));
+
+      assertThat(findValue("a")).asString().isEqualTo("added");
+      assertThat(findValue("m")).isNull();
+      assertThat(findValue("x")).asString().isEqualTo("replaced");
+    }
+  }
+
+  @Test
+  void invalidOverlayRejectsItsFileToo() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a", "n"));
+
+    for (String secondKey : List.of("a", "b", "n")) {
+      List<Mutation> overlay = List.of(createMutation("b", "1"), createMutation(secondKey, null));
+      assertThatThrownBy(() -> ingestWithOverlay("m", ranges, overlay))
+          .isInstanceOf(InvalidInputException.class);
+    }
+
+    assertThat(findValue("b")).isNull();
+    assertThat(findValue("m")).isNull();
   }
 
   @Test
@@ -314,6 +347,19 @@ class RocksStorageTest {
     Path checkpoint = directory.resolve("checkpoint");
     storage.startCheckpoint(checkpoint).run();
     return checkpoint;
+  }
+
+  private void ingestWithOverlay(String key, KeyRanges ranges, List<Mutation> overlay)
+      throws IOException {
+    byte[] contents = createIngestFile(key).toByteArray();
+    Path file = Files.write(Files.createTempFile(directory, "attachment", ""), contents);
+    storage.ingestAttachment(
+        Table.LATEST, ranges, file, Hashing.crc32c().hashBytes(contents).asInt(), overlay);
+  }
+
+  private static Mutation createMutation(String key, @Nullable String value) {
+    var mutation = Mutation.newBuilder().setKey(ByteString.copyFromUtf8(key));
+    return (value == null ? mutation : mutation.setValue(ByteString.copyFromUtf8(value))).build();
   }
 
   private void flushWrites() {

@@ -132,6 +132,6 @@ record EncryptedObjects(ObjectStore store, BackupLayout layout) {
 
   private static boolean isBlockFileName(String name) {
     return name.matches(
-        ".*(\\.(segment|snapshot|compacted)|/manifest(-[-\\p{XDigit}]+)?|/(parts|pages)/[-\\p{XDigit}]+|/replay-state(-[-\\p{XDigit}]+)?)");
+        ".*(\\.(segment|snapshot|compacted|image|image-list)|/manifest(-[-\\p{XDigit}]+)?|/(parts|pages)/[-\\p{XDigit}]+|/replay-state(-[-\\p{XDigit}]+)?)");
   }
 }

@@ -16,4 +16,7 @@ public interface RestoreListener {
 
   /** Reports that {@code fraction}, from 0 to 1, of {@code stage} is complete. */
   void onProgress(Stage stage, double fraction);
+
+  /** Reports that the load has ingested {@code imageCount} images of the snapshot. */
+  default void onImagesLoaded(long imageCount) {}
 }

@@ -14,6 +14,7 @@ import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreListener.Stage;
+import io.tidemark.restore.image.SnapshotImages;
 import io.tidemark.restore.proto.FinishSortResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;
 import io.tidemark.restore.proto.LoadSliceResponse;
@@ -38,12 +39,12 @@ import java.util.function.Function;
 /** Moves the records of one attempt through the workers. Not thread-safe. */
 final class RestorePipeline implements AutoCloseable {
   /** Enough slices that the last ones leave few cores idle. */
-  private static final int SLICES_PER_CALL_SLOT = 16;
+  private static final int SLICES_PER_CALL_SLOT = 8;
 
   private static final long MIN_SLICE_BYTES = 16 << 20;
   private static final long MAX_SLICE_BYTES = 512 << 20;
 
-  /** A slice ends a file, so it is smaller only if that would leave a call slot one slice. */
+  /** A slice ends a file, so it is smaller only if that would leave a call slot without one. */
   private static final long FILE_SLICE_BYTES = 64 << 20;
 
   /**
@@ -56,6 +57,7 @@ final class RestorePipeline implements AutoCloseable {
       KeyDistribution distribution,
       long snapshotTs,
       DeferredFiles deferredFiles,
+      SnapshotImages images,
       Map<String, Long> availableDiskBytes) {}
 
   private final TargetCluster cluster;
@@ -95,6 +97,7 @@ final class RestorePipeline implements AutoCloseable {
               .formatted(Timestamps.format(scan.listRangeDeletes().getFirst().commitTs())));
     }
     List<KeySample> samples = new ArrayList<>(deferredFiles.listSamples());
+    SnapshotImages images = samples.isEmpty() ? SnapshotImages.NONE : readImages(point);
     listener.onProgress(Stage.SORTING, 0);
     Map<String, FinishSortResponse> responses = workers.finishSort();
     for (FinishSortResponse response : responses.values()) {
@@ -102,10 +105,21 @@ final class RestorePipeline implements AutoCloseable {
     }
     return new SortedInput(
         scan.getTotals(),
-        new KeyDistribution(samples),
+        new KeyDistribution(Lists.transform(samples, images::alignSample)),
         snapshotTs,
         deferredFiles,
+        images,
         Map.copyOf(Maps.transformValues(responses, FinishSortResponse::getAvailableDiskBytes)));
+  }
+
+  private SnapshotImages readImages(RecoveryPoint point) {
+    return workers
+        .findImageFormat()
+        .map(
+            format ->
+                SnapshotImages.readImages(
+                    point.backup(), point.timestamp(), format, point.ranges()))
+        .orElse(SnapshotImages.NONE);
   }
 
   /** Defers nothing for a target with small regions, each of which would take its own request. */
@@ -132,11 +146,12 @@ final class RestorePipeline implements AutoCloseable {
     long slotBytes = totalBytes / workers.countCallSlots();
     long sliceBytes =
         Math.clamp(
-            Math.max(slotBytes / SLICES_PER_CALL_SLOT, Math.min(slotBytes / 2, FILE_SLICE_BYTES)),
+            Math.max(slotBytes / SLICES_PER_CALL_SLOT, Math.min(slotBytes, FILE_SLICE_BYTES)),
             MIN_SLICE_BYTES,
             MAX_SLICE_BYTES);
     var loadedBytes = new AtomicLong();
     var storedBytes = new AtomicLong();
+    var imageCount = new AtomicLong();
     listener.onProgress(Stage.LOADING, 0);
     workers.loadSlices(
         Slice.planSlices(routes, input.distribution(), sliceBytes),
@@ -144,6 +159,7 @@ final class RestorePipeline implements AutoCloseable {
         (slice, sender) -> loadSlice(sender, slice, input, restoreId),
         (slice, response) -> {
           storedBytes.addAndGet(response.getStoredBytes());
+          imageCount.addAndGet(response.getImageCount());
           Map<KeyRange, StateChecksum> checksums = new HashMap<>();
           for (int index = 0; index < slice.routes().size(); index++) {
             RouteChecksum checksum = response.getChecksums(index);
@@ -158,6 +174,9 @@ final class RestorePipeline implements AutoCloseable {
                 (double) loadedBytes.addAndGet(slice.sizeBytes()) / Math.max(1, totalBytes));
           }
         });
+    if (imageCount.get() > 0) {
+      listener.onImagesLoaded(imageCount.get());
+    }
     return storedBytes.get();
   }
 
@@ -171,7 +190,12 @@ final class RestorePipeline implements AutoCloseable {
         LoadSliceRequest.newBuilder()
             .addAllDeferredFiles(input.deferredFiles().findOverlapping(ranges));
     slice.routes().forEach(route -> request.addRoutes(route.toMessage()));
-    restoreId.ifPresent(request::setRestoreId);
+    if (restoreId.isPresent()) {
+      request.setRestoreId(restoreId.get());
+      slice
+          .routes()
+          .forEach(route -> request.addAllImages(input.images().listEnclosed(route.range())));
+    }
     try {
       return sender.apply(request);
     } catch (DamagedBackupException e) {

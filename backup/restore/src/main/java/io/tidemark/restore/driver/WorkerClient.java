@@ -70,6 +70,10 @@ final class WorkerClient implements AutoCloseable {
     }
   }
 
+  String getImageFormat() {
+    return session.getImageFormat();
+  }
+
   NodeAddress getNode() {
     return node;
   }

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -45,9 +46,6 @@ import org.slf4j.LoggerFactory;
 final class WorkerPool implements FileScanner, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WorkerPool.class);
   private static final int SAMPLES_PER_WORKER = 2048;
-
-  /** While one scan waits for storage, another uses the core. */
-  private static final int SCANS_PER_CALL_SLOT = 2;
 
   /** Builds the request for a slice, without the session and the workers, and has it sent. */
   interface SliceCaller {
@@ -79,8 +77,7 @@ final class WorkerPool implements FileScanner, AutoCloseable {
             workers.stream()
                 .collect(
                     ImmutableMultiset.toImmutableMultiset(
-                        worker -> worker,
-                        worker -> SCANS_PER_CALL_SLOT * worker.getConcurrency())));
+                        worker -> worker, WorkerClient::getConcurrency)));
   }
 
   /** Opens sessions. It leaves out unreachable nodes, and fails if a node refuses the backup. */
@@ -122,6 +119,15 @@ final class WorkerPool implements FileScanner, AutoCloseable {
     return request.build();
   }
 
+  /** Returns the format of the images that every worker can ingest. */
+  Optional<String> findImageFormat() {
+    String format = workers.getFirst().getImageFormat();
+    return !format.isEmpty()
+            && workers.stream().allMatch(worker -> worker.getImageFormat().equals(format))
+        ? Optional.of(format)
+        : Optional.empty();
+  }
+
   /** Returns the number of loads that all workers together run at once. */
   int countCallSlots() {
     return liveWorkers.stream().mapToInt(WorkerClient::getConcurrency).sum();
@@ -129,7 +135,7 @@ final class WorkerPool implements FileScanner, AutoCloseable {
 
   @Override
   public int getConcurrency() {
-    return SCANS_PER_CALL_SLOT * countCallSlots();
+    return countCallSlots();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.restore.ImageSink;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.restore.proto.FinishSortRequest;
 import io.tidemark.restore.proto.FinishSortResponse;
@@ -70,6 +71,7 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
         OpenSessionResponse.newBuilder()
             .setConcurrency(session.getConcurrency())
             .setHasNumberedInputs(true)
+            .setImageFormat(sink.findImageSink().map(ImageSink::getFormatName).orElse(""))
             .build());
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.restore.worker;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Route;
+import io.tidemark.api.proto.RangeRoute;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.RecordBuffer;
@@ -12,6 +13,7 @@ import io.tidemark.restore.proto.LoadSliceResponse;
 import io.tidemark.restore.proto.ReadPageRequest;
 import io.tidemark.restore.scan.DeferredFiles;
 import io.tidemark.restore.sort.RecordCursor;
+import io.tidemark.restore.sort.RestoredVersions;
 import io.tidemark.restore.sort.VersionPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +38,7 @@ final class SliceLoader {
   private final LoadSliceRequest request;
   private final RestoreSink sink;
   private final List<Route> routes;
-  private final int pageBytes;
+  private final long memoryBytes;
   private final long maxBufferedBytes;
   private final int initialBatchBytes;
   private final Map<GroupId, RecordBuffer> batches = new HashMap<>();
@@ -50,23 +52,29 @@ final class SliceLoader {
     this.request = request;
     this.sink = sink;
     this.routes = request.getRoutesList().stream().map(Route::fromMessage).toList();
-    this.pageBytes =
-        Math.clamp(memoryBytes / 8 / request.getWorkersCount(), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    this.memoryBytes = memoryBytes;
     this.maxBufferedBytes = memoryBytes / 4;
     long groupCount = routes.stream().map(Route::group).distinct().count();
     this.initialBatchBytes = (int) Math.min(MAX_BATCH_BYTES, maxBufferedBytes / groupCount);
   }
 
-  LoadSliceResponse loadRecords(
-      List<PageSource> sources, Function<FileReference, BlockFileReader> openFile) {
+  /** Starts to read the sorted records of the slice from each of {@code sources}. */
+  static List<Iterator<byte[]>> openPages(
+      LoadSliceRequest request, List<PageSource> sources, long memoryBytes) {
+    int pageBytes =
+        Math.clamp(memoryBytes / 8 / request.getWorkersCount(), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
     ReadPageRequest firstPage =
         ReadPageRequest.newBuilder()
             .setSessionId(request.getSessionId())
-            .addAllRanges(routes.stream().map(route -> route.range().toMessage()).toList())
+            .addAllRanges(request.getRoutesList().stream().map(RangeRoute::getRange).toList())
             .setMaxBytes(pageBytes)
             .build();
-    List<Iterator<byte[]>> inputs = new ArrayList<>();
-    sources.forEach(source -> inputs.add(source.readBlocks(firstPage)));
+    return sources.stream().map(source -> source.readBlocks(firstPage)).toList();
+  }
+
+  LoadSliceResponse loadRecords(
+      List<PageSource> sources, Function<FileReference, BlockFileReader> openFile) {
+    List<Iterator<byte[]>> inputs = new ArrayList<>(openPages(request, sources, memoryBytes));
     inputs.add(
         DeferredFiles.readBlocks(request.getDeferredFilesList(), openFile, maxBufferedBytes));
     var rows = new RoutedRows(new RecordCursor(inputs, VersionPolicy.NEWEST), routes);
@@ -91,7 +99,7 @@ final class SliceLoader {
           writer -> {
             writeVersions(batch, writer);
             for (; rows.hasRow() && rows.getGroup().equals(group); rows.advanceRow()) {
-              writeVersion(rows.getBlock(), rows.getOffset(), writer);
+              RestoredVersions.writeVersion(rows.getBlock(), rows.getOffset(), writer);
             }
           });
       clearBatch(batch);
@@ -129,16 +137,7 @@ final class SliceLoader {
   private static void writeVersions(RecordBuffer batch, RestoreSink.VersionWriter writer) {
     byte[] data = batch.getData();
     for (int offset = 0; offset < batch.getSize(); offset += Records.getSize(data, offset)) {
-      writeVersion(data, offset, writer);
+      RestoredVersions.writeVersion(data, offset, writer);
     }
-  }
-
-  private static void writeVersion(byte[] data, int offset, RestoreSink.VersionWriter writer) {
-    writer.addVersion(
-        data,
-        Records.getKeyOffset(offset),
-        Records.getKeyLength(data, offset),
-        Records.getValueLength(data, offset),
-        Records.getCommitTs(data, offset));
   }
 }

@@ -12,6 +12,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockCompression;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.Records;
+import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.proto.FinishSortRequest;
 import io.tidemark.restore.proto.FinishSortResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;
@@ -30,11 +31,15 @@ import io.tidemark.storage.ObjectStores;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 
 /** The records that one node has downloaded for one attempt of a restore. Thread-safe. */
 final class WorkerSession implements AutoCloseable {
-  /** Loaders beyond one for each core, because some always wait for pages or for replication. */
-  private static final int WAITING_LOADER_COUNT = 2;
+  /** A loader waits for pages, disks and replication for over half of its time. */
+  private static final int LOADERS_PER_CORE = 2;
+
+  /** Keeps a small machine busy while a few files wait for a slow replica. */
+  private static final int EXTRA_LOADER_COUNT = 4;
 
   private final SortResources resources;
   private final ObjectStore store;
@@ -82,7 +87,7 @@ final class WorkerSession implements AutoCloseable {
   }
 
   int getConcurrency() {
-    return resources.threadCount() + WAITING_LOADER_COUNT;
+    return LOADERS_PER_CORE * resources.threadCount() + EXTRA_LOADER_COUNT;
   }
 
   ScanResponse scanFiles(ScanFilesRequest request) {
@@ -108,10 +113,15 @@ final class WorkerSession implements AutoCloseable {
 
   LoadSliceResponse loadSlice(
       LoadSliceRequest request, List<PageSource> sources, RestoreSink sink) {
+    long memoryBytes = SortResources.PROCESS_BUDGET_BYTES / getConcurrency();
+    Function<FileReference, BlockFileReader> openFile =
+        file -> BlockFileReader.open(store, file, encryption);
     return loadPool.runTask(
         () ->
-            new SliceLoader(request, sink, SortResources.PROCESS_BUDGET_BYTES / getConcurrency())
-                .loadRecords(sources, file -> BlockFileReader.open(store, file, encryption)));
+            request.getImagesCount() == 0
+                ? new SliceLoader(request, sink, memoryBytes).loadRecords(sources, openFile)
+                : new ImageLoader(request, sink, memoryBytes, sources, openFile)
+                    .loadRecords(sink.findImageSink().orElseThrow()));
   }
 
   Iterator<byte[]> readBlocks(ReadPageRequest request) {

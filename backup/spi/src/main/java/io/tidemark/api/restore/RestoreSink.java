@@ -3,6 +3,7 @@ package io.tidemark.api.restore;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Loads restored records into the store, from any of its nodes. Thread-safe. */
@@ -27,4 +28,9 @@ public interface RestoreSink {
 
   /** Returns the disk space that {@link #ingestVersions} would take on each replica. */
   long measureVersions(Consumer<VersionWriter> producer);
+
+  /** Returns empty if the store cannot ingest images now. */
+  default Optional<ImageSink> findImageSink() {
+    return Optional.empty();
+  }
 }

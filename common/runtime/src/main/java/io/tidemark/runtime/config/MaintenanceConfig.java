@@ -15,12 +15,14 @@ import java.util.List;
  *     exceed the duration of a restore, which otherwise has to start over.
  * @param storageUrls where the compactor extends the Object Lock of this cluster's backups, besides
  *     the URLs that it has seen in tasks
+ * @param snapshotImages whether the compactor builds images of the newest snapshot
  */
 public record MaintenanceConfig(
     Duration compactionInterval,
     Duration snapshotInterval,
     Duration gracePeriod,
-    List<String> storageUrls) {
+    List<String> storageUrls,
+    boolean snapshotImages) {
   public MaintenanceConfig {
     InputChecks.checkPositive("compaction_interval", compactionInterval);
     InputChecks.checkPositive("snapshot_interval", snapshotInterval);
@@ -29,7 +31,7 @@ public record MaintenanceConfig(
 
   public MaintenanceConfig(
       Duration compactionInterval, Duration snapshotInterval, Duration gracePeriod) {
-    this(compactionInterval, snapshotInterval, gracePeriod, List.of());
+    this(compactionInterval, snapshotInterval, gracePeriod, List.of(), /* snapshotImages= */ false);
   }
 
   /** Returns the defaults, for a command that runs without a cluster. */
@@ -38,6 +40,7 @@ public record MaintenanceConfig(
   }
 
   public MaintenanceConfig withGracePeriod(Duration newGracePeriod) {
-    return new MaintenanceConfig(compactionInterval, snapshotInterval, newGracePeriod, storageUrls);
+    return new MaintenanceConfig(
+        compactionInterval, snapshotInterval, newGracePeriod, storageUrls, snapshotImages);
   }
 }

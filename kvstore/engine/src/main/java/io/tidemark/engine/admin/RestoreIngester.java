@@ -76,7 +76,11 @@ public final class RestoreIngester {
                         command.getRestoreId()));
     if (command.hasAttachmentChecksum()) {
       storage.ingestAttachment(
-          Table.LATEST, fence, existingFile.orElseThrow(), command.getAttachmentChecksum());
+          Table.LATEST,
+          fence,
+          existingFile.orElseThrow(),
+          command.getAttachmentChecksum(),
+          command.getOverlayList());
     } else {
       storage.ingestFile(Table.LATEST, fence, command.getContents(), existingFile);
     }

@@ -119,7 +119,7 @@ public final class RegionData {
     KeyRanges rowKeys = KeyRanges.of(isLatest ? range : ExpiringRows.encodeRange(range));
     if (page.hasAttachmentChecksum()) {
       storage.ingestAttachment(
-          table, rowKeys, existingFile.orElseThrow(), page.getAttachmentChecksum());
+          table, rowKeys, existingFile.orElseThrow(), page.getAttachmentChecksum(), List.of());
     } else {
       storage.ingestFile(table, rowKeys, page.getFile(), existingFile);
     }

@@ -85,7 +85,7 @@ final class ExternalSstFile {
   private QueuedFile checkContents(KeyRanges ranges) {
     checkGlobalSequenceNumber();
     try {
-      return new QueuedFile(path.toString(), checkKeys(ranges));
+      return new QueuedFile(path.toString(), checkKeys(ranges), Optional.empty());
     } catch (RocksDBException exception) {
       if (RocksCalls.hasCode(exception, Status.Code.Corruption) && hasDamagedContents()) {
         throw new InvalidInputException("contents is not a valid SST file", exception);

@@ -3,6 +3,7 @@ package io.tidemark.engine.storage;
 import com.google.common.collect.Range;
 import io.tidemark.api.Key;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.rocksdb.ColumnFamilyHandle;
@@ -32,8 +33,15 @@ final class IngestionQueue {
   private final Queue<QueuedFile> files = new ConcurrentLinkedQueue<>();
   private volatile int capacity = MIN_QUEUED_FILES;
 
-  /** A verified file, with the interval from its first key to its last. */
-  record QueuedFile(String path, Range<Key> keys) {}
+  /** The number of files at the head of the queue of which only the overlays remain. */
+  private int ingestedBaseCount;
+
+  /**
+   * A verified file, and the file that is ingested above it.
+   *
+   * @param keys the interval from the first key of both files to the last
+   */
+  record QueuedFile(String path, Range<Key> keys, Optional<String> overlayPath) {}
 
   IngestionQueue(RocksDB database, ColumnFamilyHandle columnFamily) {
     this.database = database;
@@ -59,14 +67,16 @@ final class IngestionQueue {
   }
 
   synchronized void ingestFiles() {
-    List<String> paths = files.stream().map(QueuedFile::path).toList();
-    if (paths.isEmpty()) {
+    List<QueuedFile> batch = files.stream().toList();
+    if (batch.isEmpty()) {
       return;
     }
-    try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
-      options.setWriteGlobalSeqno(false); // It would modify a file, which may have other links.
-      database.ingestExternalFile(columnFamily, paths, options);
-      paths.forEach(_ -> files.remove());
+    try {
+      ingestPaths(batch.stream().skip(ingestedBaseCount).map(QueuedFile::path).toList());
+      ingestedBaseCount = batch.size();
+      ingestPaths(batch.stream().flatMap(file -> file.overlayPath().stream()).toList());
+      ingestedBaseCount = 0;
+      batch.forEach(_ -> files.remove());
       int storedCount =
           Integer.parseInt(database.getProperty(columnFamily, "rocksdb.num-files-at-level6"));
       capacity =
@@ -74,6 +84,16 @@ final class IngestionQueue {
               storedCount / STORED_FILES_PER_QUEUED_FILE, MIN_QUEUED_FILES, MAX_QUEUED_FILES);
     } catch (RocksDBException exception) {
       throw RocksCalls.toUnchecked(exception);
+    }
+  }
+
+  private void ingestPaths(List<String> paths) throws RocksDBException {
+    if (paths.isEmpty()) {
+      return;
+    }
+    try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+      options.setWriteGlobalSeqno(false); // It would modify a file, which may have other links.
+      database.ingestExternalFile(columnFamily, paths, options);
     }
   }
 }

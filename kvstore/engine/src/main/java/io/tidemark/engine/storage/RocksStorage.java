@@ -14,6 +14,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.Mutation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,24 +194,32 @@ public final class RocksStorage implements Storage {
     queueFile(
         table,
         ranges,
-        path -> new ExternalSstFile(path, contents, existingFile, (int) checksum.getValue()));
+        path -> new ExternalSstFile(path, contents, existingFile, (int) checksum.getValue()),
+        List.of());
   }
 
   @Override
-  public void ingestAttachment(Table table, KeyRanges ranges, Path file, int checksum) {
+  public void ingestAttachment(
+      Table table, KeyRanges ranges, Path file, int checksum, List<Mutation> overlay) {
     queueFile(
         table,
         ranges,
-        path -> new ExternalSstFile(path, ByteString.EMPTY, Optional.of(file), checksum));
+        path -> new ExternalSstFile(path, ByteString.EMPTY, Optional.of(file), checksum),
+        overlay);
   }
 
-  private void queueFile(Table table, KeyRanges ranges, Function<Path, ExternalSstFile> creator) {
+  private void queueFile(
+      Table table,
+      KeyRanges ranges,
+      Function<Path, ExternalSstFile> creator,
+      List<Mutation> overlay) {
     checkOpen();
     getRowBuffer(table).writeRows();
     discardCachedRows(table);
     // The next file replaces a rejected one.
     Path path = directory.resolve("ingest-" + acceptedFileCount + ".tmp");
-    getIngestionQueue(table).addFile(creator.apply(path).verifyFile(ranges));
+    getIngestionQueue(table)
+        .addFile(OverlayFile.addOverlay(creator.apply(path).verifyFile(ranges), overlay, ranges));
     acceptedFileCount++;
   }
 

@@ -38,16 +38,20 @@ public final class SstFileBuilder implements AutoCloseable {
   private final EnvOptions environmentOptions = new EnvOptions();
   private final Options options =
       new Options()
-          .setCompressionType(CompressionType.ZSTD_COMPRESSION)
           .setCompressionOptions(compressionOptions)
           .setTableFormatConfig(
               new BlockBasedTableConfig()
                   .setIndexType(IndexType.kTwoLevelIndexSearch)
                   .setBlockSize(BLOCK_BYTES)
                   .setFilterPolicy(bloomFilter));
-  private final SstFileWriter writer = new SstFileWriter(environmentOptions, options);
+  private final SstFileWriter writer;
 
   public SstFileBuilder() {
+    this(CompressionType.ZSTD_COMPRESSION);
+  }
+
+  SstFileBuilder(CompressionType compression) {
+    writer = new SstFileWriter(environmentOptions, options.setCompressionType(compression));
     try {
       runUnchecked(() -> writer.open(file.getPath().toString()));
     } catch (UncheckedIOException exception) {
@@ -63,6 +67,10 @@ public final class SstFileBuilder implements AutoCloseable {
 
   public void addRow(byte[] key, byte[] value) {
     runUnchecked(() -> writer.put(key, value));
+  }
+
+  void addDelete(byte[] key) {
+    runUnchecked(() -> writer.delete(key));
   }
 
   /** Returns the contents of the file, which must have at least one row. */

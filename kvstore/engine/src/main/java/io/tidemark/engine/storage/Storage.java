@@ -5,6 +5,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.proto.Mutation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -59,8 +60,11 @@ public interface Storage extends StorageReader, AutoCloseable {
   /**
    * As {@link #ingestFile}, for contents that only {@code file} holds. If it is invalid and does
    * not have the CRC-32C {@code checksum}, that is damage of this replica instead of invalid input.
+   *
+   * @param overlay rows that replace those of {@code file}, and deletes, in key order
    */
-  void ingestAttachment(Table table, KeyRanges ranges, Path file, int checksum);
+  void ingestAttachment(
+      Table table, KeyRanges ranges, Path file, int checksum, List<Mutation> overlay);
 
   /** Makes the rows of all ingested files visible to later snapshots and estimates. Thread-safe. */
   void completeIngestion();

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.proto.Mutation;
 import io.tidemark.engine.proto.MoveSection;
 import io.tidemark.engine.storage.RowIterator;
 import io.tidemark.engine.storage.Storage;
@@ -125,7 +126,8 @@ public final class InMemoryStorage implements Storage {
   }
 
   @Override
-  public void ingestAttachment(Table table, KeyRanges ranges, Path file, int checksum) {
+  public void ingestAttachment(
+      Table table, KeyRanges ranges, Path file, int checksum, List<Mutation> overlay) {
     throw new UnsupportedOperationException("simulated entries contain their files");
   }
 

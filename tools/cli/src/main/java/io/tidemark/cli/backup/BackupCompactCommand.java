@@ -25,6 +25,12 @@ final class BackupCompactCommand extends MaintenanceCommand {
           "Also build a snapshot at the checkpoint, so that later restores replay less of the log.")
   private boolean buildsSnapshot;
 
+  @Option(
+      names = "--images",
+      description =
+          "Also store the newest snapshot as files that the store ingests directly, so that a restore of a time soon after it needs less CPU time.")
+  private boolean buildsImages;
+
   @Override
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
@@ -39,10 +45,14 @@ final class BackupCompactCommand extends MaintenanceCommand {
   private Backup compactBackup(BackupMaintainer maintainer, Backup backup) {
     printProgress("Compacting the log after " + Timestamps.format(backup.getCompactedTs()));
     Backup compacted = maintainer.compactLog(backup);
-    if (!buildsSnapshot) {
-      return compacted;
+    if (buildsSnapshot) {
+      printProgress("Building a snapshot at " + Timestamps.format(compacted.getCompactedTs()));
+      compacted = maintainer.addSnapshot(compacted);
     }
-    printProgress("Building a snapshot at " + Timestamps.format(compacted.getCompactedTs()));
-    return maintainer.addSnapshot(compacted);
+    if (buildsImages) {
+      printProgress("Building the images of the newest snapshot");
+      maintenanceOptions.createImageBuilder().buildImages(compacted);
+    }
+    return compacted;
   }
 }

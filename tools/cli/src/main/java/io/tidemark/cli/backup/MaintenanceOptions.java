@@ -2,6 +2,7 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.compactor.BackupCopier;
 import io.tidemark.compactor.BackupMaintainer;
+import io.tidemark.compactor.ImageBuilder;
 import io.tidemark.compactor.MaintenanceSchedule;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import io.tidemark.storage.ObjectStore;
@@ -37,5 +38,9 @@ final class MaintenanceOptions {
   private MaintenanceConfig createConfig() {
     MaintenanceConfig defaults = MaintenanceConfig.loadDefaults();
     return gracePeriod.map(defaults::withGracePeriod).orElse(defaults);
+  }
+
+  ImageBuilder createImageBuilder() {
+    return new ImageBuilder(temporaryDirectory.getResources());
   }
 }

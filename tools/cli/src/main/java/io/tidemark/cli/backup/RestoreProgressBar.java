@@ -39,6 +39,11 @@ final class RestoreProgressBar implements RestoreListener, AutoCloseable {
     bar.stepTo(Math.round(fraction * STEP_COUNT));
   }
 
+  @Override
+  public void onImagesLoaded(long imageCount) {
+    printLine.accept("Ingested %,d images of the snapshot.".formatted(imageCount));
+  }
+
   void completeStage() {
     if (bar != null) {
       bar.stepTo(STEP_COUNT);
