@@ -1,7 +1,5 @@
 package io.tidemark.compactor;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
@@ -32,13 +30,14 @@ import io.tidemark.catalog.window.WindowTransitions;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.Shard;
 import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.storage.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -68,10 +67,50 @@ public record BackupCopier(
 
   /** Runs one round. Throws {@link UnavailableException} if a concurrent round has overtaken it. */
   public Result copyBackup(ObjectStore sourceStore, BackupLayout layout, Encryption encryption) {
-    var copied = new AtomicReference<>(new Usage(0, 0));
+    return copyBackup(sourceStore, layout, encryption, _ -> {});
+  }
+
+  /** {@code listener} receives the finished fraction of the round, from any thread. */
+  public Result copyBackup(
+      ObjectStore sourceStore,
+      BackupLayout layout,
+      Encryption encryption,
+      DoubleConsumer listener) {
+    var progress = new CopyProgress(listener);
     Backup copy =
-        copyIncarnation(sourceStore, layout, encryption, UnaryOperator.identity(), copied);
-    return new Result(copy, requireNonNull(copied.get()));
+        copyIncarnation(sourceStore, layout, encryption, UnaryOperator.identity(), progress);
+    return new Result(copy, progress.getUploaded());
+  }
+
+  /**
+   * Copies and reads back one share of the snapshots and compacted logs that the copy lacks, so
+   * that a later round does neither. It publishes nothing, and returns what it has uploaded.
+   */
+  public Usage copyShard(
+      ObjectStore sourceStore,
+      BackupLayout layout,
+      Encryption encryption,
+      Shard shard,
+      DoubleConsumer listener) {
+    var progress = new CopyProgress(listener);
+    var _ = openCopy(sourceStore, layout, encryption);
+    Optional<Window> current =
+        StoredWindow.readWindow(destination, layout).map(StoredWindow::window);
+    current.ifPresent(window -> checkUndeleted(window, layout));
+    Backup.open(sourceStore, layout, encryption)
+        .readWithCurrentWindow(
+            source -> {
+              var copy =
+                  new Backup(destination, layout, encryption, source.checkpoint(), source.window());
+              var objects = new ObjectCopier(source, copy, progress);
+              List<ObjectCopier.Directory> directories =
+                  objects.listNewDirectories(source.window(), current);
+              progress.setRemainingBytes(
+                  ObjectCopier.Directory.sumBytes(directories) / shard.count());
+              directories.forEach(directory -> objects.copyShard(directory, shard));
+              return source;
+            });
+    return progress.getUploaded();
   }
 
   private Backup copyIncarnation(
@@ -79,8 +118,16 @@ public record BackupCopier(
       BackupLayout layout,
       Encryption encryption,
       UnaryOperator<Backup> selectView,
-      AtomicReference<Usage> copied) {
+      CopyProgress progress) {
     // Read before the source, so that a lower checkpoint there is never the effect of a race.
+    Version<Checkpoint> stored = openCopy(sourceStore, layout, encryption);
+    return Backup.open(sourceStore, layout, encryption)
+        .readWithCurrentWindow(source -> extendCopy(selectView.apply(source), stored, progress));
+  }
+
+  /** Returns the checkpoint of the copy, which it creates if there is none. */
+  private Version<Checkpoint> openCopy(
+      ObjectStore sourceStore, BackupLayout layout, Encryption encryption) {
     Version<Checkpoint> stored =
         new CheckpointStore(destination, layout)
             .findVersion()
@@ -90,16 +137,15 @@ public record BackupCopier(
           "the destination holds the original of incarnation %s, not a copy; choose another --destination"
               .formatted(layout.incarnation()));
     }
-    return Backup.open(sourceStore, layout, encryption)
-        .readWithCurrentWindow(source -> extendCopy(selectView.apply(source), stored, copied));
+    return stored;
   }
 
   /** Copies the ancestors that {@code child} reads, and pins its base in the parent's copy. */
-  private void copyAncestors(Backup child, AtomicReference<Usage> copied) {
+  private void copyAncestors(Backup child, CopyProgress progress) {
     checkBaseIsUnexpired(child);
     Backup parentCopy =
         new BackupCopier(destination, Optional.empty(), schedule, resources)
-            .copyParent(child.openParent(), child.getParentLink().restoredTs(), copied);
+            .copyParent(child.openParent(), child.getParentLink().restoredTs(), progress);
     Pins.addPin(parentCopy, child.layout().incarnation(), child.getParentLink().restoredTs());
   }
 
@@ -122,9 +168,10 @@ public record BackupCopier(
   /**
    * Copies all of {@code parent}, or if that is damaged, a shorter window with {@code restoredTs}.
    */
-  private Backup copyParent(Backup parent, long restoredTs, AtomicReference<Usage> copied) {
+  private Backup copyParent(Backup parent, long restoredTs, CopyProgress progress) {
     Function<UnaryOperator<Backup>, Backup> copyView =
-        view -> copyIncarnation(parent.store(), parent.layout(), parent.encryption(), view, copied);
+        view ->
+            copyIncarnation(parent.store(), parent.layout(), parent.encryption(), view, progress);
     try {
       return copyView.apply(UnaryOperator.identity());
     } catch (DamagedBackupException e) {
@@ -192,8 +239,7 @@ public record BackupCopier(
     return checkpointStore.findVersion().orElseThrow();
   }
 
-  private Backup extendCopy(
-      Backup source, Version<Checkpoint> stored, AtomicReference<Usage> copied) {
+  private Backup extendCopy(Backup source, Version<Checkpoint> stored, CopyProgress progress) {
     BackupLayout layout = source.layout();
     Checkpoint previous = stored.value();
     Checkpoint next = CopyTransitions.advanceCheckpoint(previous, source.checkpoint(), retention);
@@ -203,17 +249,16 @@ public record BackupCopier(
         current.map(base -> extendWindow(base, source)).orElseGet(() -> createWindow(source));
     CopyTransitions.checkContinuity(window, source.window());
     if (current.isEmpty() && source.dependsOnParent()) {
-      copyAncestors(source, copied);
+      copyAncestors(source, progress);
     }
     Backup staged =
         new Backup(destination, layout, source.encryption(), next, window).pinWindow(window);
-    var objects = new ObjectCopier(source, staged, copied);
     if (!current.equals(Optional.of(window))
         || !next.findCheckpointTs().equals(previous.findCheckpointTs())) {
-      copyObjects(source, staged, objects, current, previous.getBaselineTs());
+      copyObjects(source, staged, progress, current, previous.getBaselineTs());
       publishWindow(staged);
     }
-    objects.copyAuditLog();
+    new ObjectCopier(source, staged, progress).copyAuditLog();
     new CheckpointStore(destination, layout).replaceVersion(stored, next);
     return BackupWrites.reopenBackup(staged);
   }
@@ -258,11 +303,7 @@ public record BackupCopier(
   private Optional<Window> readAlignedWindow(Backup source, Checkpoint previous) {
     BackupLayout layout = source.layout();
     Optional<Window> window = readCopyWindow(source).map(stored -> stored.value().window());
-    if (window.filter(Window::getIsDeleted).isPresent()) {
-      throw new InvalidInputException(
-          "the copy of incarnation %s has been deleted; choose another --destination"
-              .formatted(layout.incarnation()));
-    }
+    window.ifPresent(stored -> checkUndeleted(stored, layout));
     if (previous.publication().isEmpty()) {
       return window;
     }
@@ -282,6 +323,14 @@ public record BackupCopier(
         .map(untilTs -> schedule.maintainer().compactLog(copy, untilTs).window())
         .or(() -> copyLogSuffix(source, copy))
         .or(() -> window);
+  }
+
+  private static void checkUndeleted(Window window, BackupLayout layout) {
+    if (window.getIsDeleted()) {
+      throw new InvalidInputException(
+          "the copy of incarnation %s has been deleted; choose another --destination"
+              .formatted(layout.incarnation()));
+    }
   }
 
   /** Reads the copy's window, after rebuilding it if the keyset does not authenticate it. */
@@ -327,21 +376,20 @@ public record BackupCopier(
   private void copyObjects(
       Backup source,
       Backup staged,
-      ObjectCopier objects,
+      CopyProgress progress,
       Optional<Window> current,
       long previousCheckpointTs) {
+    var objects = new ObjectCopier(source, staged, progress);
     long snapshotTs = current.map(WindowTransitions::getNewestSnapshotTs).orElse(0L);
     long compactedTs = current.map(CopyTransitions::getCompactedTs).orElse(0L);
     List<CompactedLogEntry> logs = staged.window().getCompactedLogsList();
     Backup logOwner = staged.getCompactedTs() > compactedTs ? source : staged;
+    List<ObjectCopier.Directory> directories = objects.listNewDirectories(staged.window(), current);
+    progress.setRemainingBytes(ObjectCopier.Directory.sumBytes(directories));
     // Segments go first, because the source deletes them soonest.
     objects.copySegments(
         logs.isEmpty() ? "" : logOwner.readReplayState(logs.getLast()).getLastSegment());
-    staged.window().getSnapshotsList().stream()
-        .filter(snapshot -> snapshot.getSnapshotTs() > snapshotTs)
-        .forEach(objects::copySnapshot);
-    logs.stream().filter(log -> log.getUntilTs() > compactedTs).forEach(objects::copyLog);
-
+    directories.forEach(objects::copyDirectory);
     // A new log brings a new replay state, from which the segments after it must be proven again.
     long provenTs =
         staged.getCompactedTs() > compactedTs ? staged.getCompactedTs() : previousCheckpointTs;
@@ -379,7 +427,9 @@ public record BackupCopier(
   private void verifyCopy(Backup staged, VerificationPosition position, long toTs) {
     try {
       new BackupVerifier(
-              VerificationRequest.FULL.withToTs(toTs).withDepth(VerificationRequest.Depth.BLOCKS),
+              VerificationRequest.FULL
+                  .withToTs(toTs)
+                  .withDepth(VerificationRequest.Depth.UNLISTED_BLOCKS),
               resources)
           .verifyBackup(staged, position, ScanTotals.EMPTY, _ -> {});
     } catch (DamagedBackupException e) {

@@ -5,10 +5,8 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.RangeDelete;
 import io.tidemark.archive.encryption.KeysetException;
-import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.SealedFile;
-import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.CompactedFooter;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
@@ -32,7 +30,7 @@ final class StoredFileOperations implements FileOperations {
   private static final Logger logger = LoggerFactory.getLogger(StoredFileOperations.class);
 
   /** A request ends with the first block that takes it to this size. */
-  private static final int REQUEST_BYTES = 4 << 20;
+  static final int REQUEST_BYTES = 4 << 20;
 
   private record CompactedFileKind(String directory) implements SortedFileWriter.FileKind {
     @Override
@@ -142,15 +140,6 @@ final class StoredFileOperations implements FileOperations {
 
   @Override
   public void checkFile(Backup backup, FileReference file) {
-    BlockFileReader reader = backup.openFile(file);
-    List<BlockSummary> blocks = reader.getFooter().getBlocksList();
-    for (int fromIndex = 0, toIndex = 0; toIndex < blocks.size(); fromIndex = toIndex) {
-      for (long storedBytes = 0;
-          toIndex < blocks.size() && storedBytes < REQUEST_BYTES;
-          toIndex++) {
-        storedBytes += blocks.get(toIndex).getStoredBytes();
-      }
-      reader.readBlocks(fromIndex, toIndex).forEachRemaining(_ -> {});
-    }
+    backup.openFile(file).checkBlocks(REQUEST_BYTES);
   }
 }

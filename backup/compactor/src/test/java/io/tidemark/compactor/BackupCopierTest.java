@@ -14,8 +14,10 @@ import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.BackupLocation;
+import io.tidemark.catalog.Usage;
 import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.Shard;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +99,78 @@ class BackupCopierTest extends MaintenanceFixture {
     source.flushGroups(source.lowGroup, source.highGroup);
 
     assertThat(copyBackup().copied().objectCount()).isEqualTo(2);
+  }
+
+  @Test
+  void roundAfterAllShardsRepeatsNoneOfTheirWork() {
+    source.runWorkload(20, 20);
+    compactWithSnapshot();
+    source.runWorkload(2, 2);
+    long fileCount = 0;
+    for (int number = 1; number <= 3; number++) {
+      fileCount += copyShard(new Shard(number, 3)).objectCount();
+    }
+    assertThat(isCopyPublished()).isFalse();
+    assertThat(fileCount)
+        .isEqualTo(source.listNames("").stream().filter(BackupCopierTest::isLargeFile).count());
+    var observedSource = new ObservedObjectStore(store);
+    var observedCopy = new ObservedObjectStore(destination);
+
+    source.assertWindowIsExact(copyBackup(observedSource, destination, Optional.empty()).copy());
+
+    assertThat(observedSource.readNames).noneMatch(BackupCopierTest::isLargeFile);
+    source.runWorkload(10, 20);
+    compactLog();
+    assertThat(copyShard(Shard.ALL).objectCount()).isPositive();
+    var _ = copyBackup(store, observedCopy, Optional.empty());
+    assertThat(observedCopy.readNames).noneMatch(name -> name.endsWith(".compacted"));
+    assertCopyCatchesUp();
+  }
+
+  @Test
+  void fileOfAShardWithoutAReceiptIsReadBack() {
+    source.runWorkload(6, 20);
+    compactLog();
+    var _ = copyShard(Shard.ALL);
+    List<String> names = destination.listObjects("").map(ObjectSummary::name).toList();
+    String name =
+        names.stream().filter(file -> file.endsWith(".compacted")).findFirst().orElseThrow();
+    byte[] content = destination.getObject(name).orElseThrow().content().clone();
+    content[0] ^= 1;
+    destination.deleteObjects(
+        names.stream().filter(file -> file.equals(name) || file.contains("/copied-")).toList());
+    destination.putImmutable(name, content);
+
+    assertThatThrownBy(this::copyBackup)
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining(name);
+    assertThatThrownBy(() -> copyShard(Shard.ALL)).isInstanceOf(DamagedBackupException.class);
+
+    destination.deleteObjects(List.of(name));
+    assertCopyCatchesUp();
+  }
+
+  @Test
+  void receiptsAndSharesKeepTheirStoredForm() {
+    var receipts = new ShardReceipts("task/id/snapshot/1/manifest");
+    String name = "task/id/snapshot/1/copied-6def971cb4d3a416-3-of-16";
+
+    assertThat(receipts.getName(new Shard(3, 16))).isEqualTo(name);
+    assertThat(receipts.findShards(List.of(name, name.replace("-3-", "-17-"), name + "x")))
+        .containsExactly(new Shard(3, 16));
+    assertThat(
+            IntStream.rangeClosed(1, 16)
+                .filter(number -> new Shard(number, 16).containsObject(name)))
+        .containsExactly(8);
+  }
+
+  private static boolean isLargeFile(String name) {
+    return name.endsWith(".compacted") || name.endsWith(".snapshot");
+  }
+
+  private Usage copyShard(Shard shard) {
+    return createCopier(destination, Optional.empty())
+        .copyShard(store, source.layout, encryption, shard, _ -> {});
   }
 
   @Test

@@ -258,6 +258,30 @@ public final class BlockFileReader {
         compressed -> BlockCompression.decompressBlock(compressed, selectRecords));
   }
 
+  /** Checks the checksum and the encryption of each block, without decompressing it. */
+  void authenticateBlocks() {
+    for (int index = 0; index < getFooter().getBlocksCount(); index++) {
+      long offset = blockOffsets[index];
+      var _ =
+          readFrame(
+              offset,
+              getFooter().getBlocks(index).getStoredBytes(),
+              frame -> codec.authenticateFrame(name, frame, offset));
+    }
+  }
+
+  /** Decodes every block, with requests of about {@code requestBytes}. */
+  public void checkBlocks(int requestBytes) {
+    int blockCount = getFooter().getBlocksCount();
+    for (int fromIndex = 0, toIndex = 0; toIndex < blockCount; fromIndex = toIndex) {
+      while (toIndex < blockCount
+          && blockOffsets[toIndex] - blockOffsets[fromIndex] < requestBytes) {
+        toIndex++;
+      }
+      readBlocks(fromIndex, toIndex, (_, _, _) -> new byte[0]).forEachRemaining(_ -> {});
+    }
+  }
+
   /** Returns the open locks of a segment. */
   public LockBlock readLocks() {
     return readMessage(

@@ -7,6 +7,7 @@ import io.tidemark.storage.StoredObject;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One object in memory. A reader that finds damage in it cannot read other bytes instead. */
@@ -25,15 +26,19 @@ public final class DownloadedObject implements ReadOnlyObjectStore {
    * @throws DamagedObjectException if any byte is wrong
    */
   public List<BlockFileReader> checkFrames(Encryption encryption) {
+    return checkFiles(encryption, file -> file.checkBlocks(Integer.MAX_VALUE));
+  }
+
+  /** As {@link #checkFrames}, but does not decompress the blocks, which is most of its cost. */
+  public List<BlockFileReader> authenticateFrames(Encryption encryption) {
+    return checkFiles(encryption, BlockFileReader::authenticateBlocks);
+  }
+
+  private List<BlockFileReader> checkFiles(
+      Encryption encryption, Consumer<BlockFileReader> checkBlocks) {
     List<BlockFileReader> files =
-        LogObjects.openSegments(this, objectName, content.length, encryption);
-    for (BlockFileReader file : files) {
-      int blockCount = file.getFooter().getBlocksCount();
-      if (blockCount > 0) {
-        file.readBlocks(0, blockCount).forEachRemaining(_ -> {});
-      }
-      file.checkTransactionFrames();
-    }
+        LogObjects.openSegments(this, objectName, content.length, encryption, content.length);
+    files.forEach(checkBlocks.andThen(BlockFileReader::checkTransactionFrames));
     return files;
   }
 
@@ -51,7 +56,9 @@ public final class DownloadedObject implements ReadOnlyObjectStore {
   public Optional<byte[]> getRange(String name, long offset, int length) {
     int start = Math.clamp(offset, 0, content.length);
     int end = Math.clamp(offset + length, 0, content.length);
-    return getObject(name).map(_ -> Arrays.copyOfRange(content, start, end));
+    return getObject(name)
+        .map(
+            _ -> end - start == content.length ? content : Arrays.copyOfRange(content, start, end));
   }
 
   @Override

@@ -69,6 +69,11 @@ record FrameCodec(long fileId, Encryption encryption) {
     return ByteBuffer.wrap(encryption.decrypt(ciphertext, encodePosition(fileOffset)));
   }
 
+  /** Checks the checksum of {@code frame}, and its authenticity if it is encrypted. */
+  Boolean authenticateFrame(String name, ByteBuffer frame, long fileOffset) {
+    return decodeFrame(name, frame, fileOffset, Integer.MAX_VALUE, _ -> true);
+  }
+
   /** Checks the checksum of {@code frame}, and returns a view of its payload. */
   @CanIgnoreReturnValue
   ByteBuffer checkFrame(String name, ByteBuffer frame, long fileOffset) {

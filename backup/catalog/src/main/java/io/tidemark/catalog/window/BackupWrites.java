@@ -61,12 +61,19 @@ public final class BackupWrites {
    */
   @CanIgnoreReturnValue
   public static FileReference uploadFile(Backup backup, String name, SealedFile file) {
-    uploadObject(backup, name, file.content());
-    return ChecksumRetries.readIntact(
-        () -> {
-          checkContent(backup.store(), name, file.content());
-          return file.metadata().toReference(name);
-        });
+    uploadAndCompare(backup, name, file.content());
+    return file.metadata().toReference(name);
+  }
+
+  /** Stores {@code content}, and throws {@link DamagedObjectException} unless it reads back. */
+  public static void uploadAndCompare(Backup backup, String name, byte[] content) {
+    uploadObject(backup, name, content);
+    var _ =
+        ChecksumRetries.readIntact(
+            () -> {
+              checkContent(backup.store(), name, content);
+              return name;
+            });
   }
 
   public static void uploadObject(Backup backup, String name, byte[] content) {

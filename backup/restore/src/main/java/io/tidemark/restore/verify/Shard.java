@@ -1,9 +1,14 @@
 package io.tidemark.restore.verify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.tidemark.api.InvalidInputException;
 
-/** Share {@code number}, from 1, of a verification that {@code count} processes divide. */
+/**
+ * Share {@code number}, from 1, of a verification or a copy that {@code count} processes divide.
+ */
 public record Shard(int number, int count) {
   public static final Shard ALL = new Shard(1, 1);
 
@@ -28,6 +33,12 @@ public record Shard(int number, int count) {
   /** Assigns the files of a step in turn. The first shard varies, because many steps are small. */
   boolean containsFile(String step, long fileIndex) {
     return Math.floorMod(step.hashCode() + fileIndex, count) == number - 1;
+  }
+
+  /** Assigns objects by their names alone. */
+  public boolean containsObject(String name) {
+    return Math.floorMod(Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt(), count)
+        == number - 1;
   }
 
   @Override

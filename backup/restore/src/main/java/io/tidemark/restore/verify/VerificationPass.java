@@ -20,6 +20,7 @@ import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.VersionPolicy;
+import io.tidemark.restore.verify.VerificationRequest.Depth;
 import io.tidemark.runtime.concurrent.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -142,7 +143,7 @@ final class VerificationPass {
         finishReads(0); // The parent's verification needs the memory.
       }
       case VerificationStep.Snapshot(SnapshotEntry entry) -> {
-        if (readsBlocks()) {
+        if (readsListedFiles()) {
           StoredManifest manifest = backup.readSnapshotManifest(entry);
           submitFiles(
               step,
@@ -156,7 +157,7 @@ final class VerificationPass {
             position -> position.finishSnapshot(entry.getSnapshotTs()));
       }
       case VerificationStep.CompactedLog log -> {
-        if (readsBlocks()) {
+        if (readsListedFiles()) {
           submitFiles(
               step,
               backup.readCompactedManifest(log.entry()).getFilesList().stream(),
@@ -166,7 +167,7 @@ final class VerificationPass {
         submitLastRead(
             step,
             () -> {
-              if (!readsBlocks()) {
+              if (!readsListedFiles()) {
                 Inventory.checkLog(backup, log.entry(), request.ranges());
               }
               return ScanTotals.EMPTY;
@@ -180,7 +181,7 @@ final class VerificationPass {
             () ->
                 switch (request.depth()) {
                   case STRUCTURE -> scanLog(log, ranges, scanner.selectFooters());
-                  case BLOCKS -> scanLog(log, ranges, scanner);
+                  case UNLISTED_BLOCKS, BLOCKS -> scanLog(log, ranges, scanner);
                   case FULL -> sortLog(log, ranges);
                 },
             position -> position.finishLog(log.untilTs()));
@@ -235,8 +236,9 @@ final class VerificationPass {
   private ScanTotals verifyParentState(SnapshotEntry base, KeyRanges ranges) {
     Inventory.checkSnapshot(backup, base);
     OptionalLong restoredTs = OptionalLong.of(backup.getParentLink().restoredTs());
+    Depth depth = request.depth() == Depth.UNLISTED_BLOCKS ? Depth.BLOCKS : request.depth();
     var parentRequest =
-        new VerificationRequest(restoredTs, restoredTs, ranges, request.depth(), request.shard());
+        new VerificationRequest(restoredTs, restoredTs, ranges, depth, request.shard());
     return new BackupVerifier(parentRequest, resources).verifyBackup(backup.openParent()).totals();
   }
 
@@ -273,6 +275,10 @@ final class VerificationPass {
   }
 
   private boolean readsBlocks() {
-    return request.depth() != VerificationRequest.Depth.STRUCTURE;
+    return request.depth() != Depth.STRUCTURE;
+  }
+
+  private boolean readsListedFiles() {
+    return readsBlocks() && request.depth() != Depth.UNLISTED_BLOCKS;
   }
 }

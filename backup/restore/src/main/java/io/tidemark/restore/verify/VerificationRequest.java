@@ -16,6 +16,10 @@ public record VerificationRequest(
   public enum Depth {
     /** Manifests, listings of their files, and the footers of segments. */
     STRUCTURE,
+    /**
+     * As {@link #BLOCKS}, if the caller has read the files that this incarnation's manifests list.
+     */
+    UNLISTED_BLOCKS,
     /** Every block, without the sort that compares the copies of a version in the segments. */
     BLOCKS,
     /** Every block. */

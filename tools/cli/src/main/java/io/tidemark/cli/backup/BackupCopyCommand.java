@@ -8,9 +8,11 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Usage;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.compactor.BackupCopier;
 import io.tidemark.compactor.LockExtender;
+import io.tidemark.restore.verify.Shard;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.text.InputChecks;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,6 +99,13 @@ final class BackupCopyCommand extends BaseCommand {
       description = "With --follow, serve /metrics and /healthz there, without TLS.")
   private Optional<String> httpListenAddress = Optional.empty();
 
+  @Option(
+      names = "--shard",
+      paramLabel = "NUMBER/COUNT",
+      description =
+          "Copy only this share of the large files. Run each NUMBER from 1 to COUNT on separate machines, and then the command without --shard, which completes the copy.")
+  private Optional<Shard> shard = Optional.empty();
+
   @Mixin private MaintenanceOptions maintenanceOptions;
 
   private final Supplier<LockExtender> lockExtender =
@@ -110,6 +120,10 @@ final class BackupCopyCommand extends BaseCommand {
     if (httpListenAddress.isPresent() && !isFollowing) {
       throw new InvalidInputException("--http-listen requires --follow");
     }
+    if (shard.isPresent() && (isFollowing || retention.isPresent())) {
+      throw createUsageError(
+          "--shard excludes --follow and --retention; pass them to the command that completes the copy");
+    }
     Backup source;
     try (ObjectStore store = backupOptions.openStore()) {
       source = backupOptions.openBackup(store);
@@ -118,12 +132,35 @@ final class BackupCopyCommand extends BaseCommand {
       // A wrong destination ends the command now, and later only fails a round.
       openDestination().close();
       followSource(source.layout(), source.encryption());
+    } else if (shard.isPresent()) {
+      copyShard(source.layout(), source.encryption(), shard.get());
     } else {
       BackupCopier.Result round =
           runRound(source.layout(), source.encryption(), /* expectsCopy= */ false);
       maintainCopy(source.layout(), source.encryption());
       printResult(createResult(round), describeRound(round));
     }
+  }
+
+  private void copyShard(BackupLayout layout, Encryption encryption, Shard share) {
+    record ShardResult(
+        String task, String incarnation, String shard, long copiedObjectCount, long copiedBytes) {}
+    var estimate = new ProgressEstimate("Copied", this::printProgress);
+    Usage copied =
+        runCopier(
+            layout,
+            /* expectsCopy= */ false,
+            (copier, store) ->
+                copier.copyShard(store, layout, encryption, share, estimate::reportFraction));
+    printResult(
+        new ShardResult(
+            layout.task().value(),
+            layout.incarnation().value(),
+            share.toString(),
+            copied.objectCount(),
+            copied.storedBytes()),
+        "Copied %,d objects (%,d bytes) of shard %s. To complete the copy, run the command without --shard."
+            .formatted(copied.objectCount(), copied.storedBytes(), share));
   }
 
   private ObjectStore openDestination() {
@@ -170,9 +207,18 @@ final class BackupCopyCommand extends BaseCommand {
     }
   }
 
-  /** Opens both stores anew, because the handle of a directory does not survive a remount. */
   private BackupCopier.Result runRound(
       BackupLayout layout, Encryption encryption, boolean expectsCopy) {
+    var estimate = new ProgressEstimate("Copied", this::printProgress);
+    return runCopier(
+        layout,
+        expectsCopy,
+        (copier, store) -> copier.copyBackup(store, layout, encryption, estimate::reportFraction));
+  }
+
+  /** Opens both stores anew, because the handle of a directory does not survive a remount. */
+  private <T> T runCopier(
+      BackupLayout layout, boolean expectsCopy, BiFunction<BackupCopier, ObjectStore, T> copy) {
     try (ObjectStore store = backupOptions.openStore();
         ObjectStore destination = openDestination()) {
       if (!destination.containsObject(layout.getCopyMarkerName())) {
@@ -185,7 +231,7 @@ final class BackupCopyCommand extends BaseCommand {
         checkDestination(destination, layout);
       }
       BackupCopier copier = maintenanceOptions.createCopier(destination, retention);
-      return RETRY_POLICY.callWithRetries(() -> copier.copyBackup(store, layout, encryption));
+      return RETRY_POLICY.callWithRetries(() -> copy.apply(copier, store));
     }
   }
 
