@@ -1,5 +1,7 @@
 package io.tidemark.placement.fleet;
 
+import static java.util.function.Predicate.not;
+import java.util.Set;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
@@ -247,7 +249,7 @@ public final class FleetController implements AutoCloseable {
         .updateValue(current -> current.equals(table) ? planned : current)
         .equals(planned)) {
       planned.groups().stream()
-          .filter(group -> !table.groups().contains(group))
+          .filter(not(Set.copyOf(table.groups())::contains))
           .forEach(group -> logger.info("Planned {}", group));
     }
     return true;

@@ -1,5 +1,11 @@
 package io.tidemark.placement.fleet;
 
+import static java.util.Objects.requireNonNull;
+import io.tidemark.metadata.topology.Member;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.HashMap;
+import java.util.Map;
 import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 import static java.util.Comparator.comparingInt;
 
@@ -33,6 +39,8 @@ final class FleetPlanner {
   private final int minReplicaCount;
   private final Multiset<String> replicaCounts = HashMultiset.create();
   private final Multiset<String> leaderCounts = HashMultiset.create();
+
+  private final Supplier<List<String>> candidateNodes = Suppliers.memoize(this::listCandidateNodes);
 
   private FleetPlanner(GroupTable table, FleetView view, int groupsPerNode) {
     this.table = table;
@@ -145,7 +153,7 @@ final class FleetPlanner {
   /** Returns the best node to add to {@code replicas}: the most isolated, then the least loaded. */
   private Optional<String> chooseNode(List<String> replicas) {
     record Candidate(String node, long isolation, int replicaCount) {}
-    return eligibleNodes.stream()
+    return candidateNodes.get().stream()
         .filter(node -> !replicas.contains(node))
         .map(node -> new Candidate(node, scoreWith(replicas, node), replicaCounts.count(node)))
         .min(
@@ -153,6 +161,28 @@ final class FleetPlanner {
                 .reversed()
                 .thenComparingInt(Candidate::replicaCount))
         .map(Candidate::node);
+  }
+
+  /**
+   * Returns, in name order, the eligible nodes that {@link #chooseNode} can choose for any group:
+   * in each zone the least loaded ones of a few hosts, more than one group can exclude.
+   */
+  private List<String> listCandidateNodes() {
+    Map<String, Multiset<String>> hostsByZone = new HashMap<>();
+    List<String> candidates = new ArrayList<>();
+    for (String node : eligibleNodes.stream().sorted(comparingInt(replicaCounts::count)).toList()) {
+      Member member = requireNonNull(view.nodes().get(node));
+      Multiset<String> hosts =
+          hostsByZone.computeIfAbsent(member.getZone(), _ -> HashMultiset.create());
+      int hostCount = hosts.elementSet().size();
+      int nodeCount = hosts.count(member.getHost());
+      if (nodeCount == 0 ? hostCount <= REPLICA_COUNT : nodeCount <= REPLICA_COUNT) {
+        hosts.add(member.getHost());
+        candidates.add(node);
+      }
+    }
+    candidates.sort(null);
+    return candidates;
   }
 
   private long computeIsolationGain(GroupAssignment group, String departing, String joining) {
