@@ -208,7 +208,7 @@ public final class Document<T> {
   private void startWatch() {
     if (watching.compareAndSet(false, true)) {
       ZnodeWatch.startWatch(
-          session, path, _ -> session.runOperation("read " + path, this::refreshCache));
+          session, path, () -> 1, _ -> session.runOperation("read " + path, this::refreshCache));
     }
   }
 

@@ -55,8 +55,14 @@ public final class DocumentDirectory<T> {
     byte[] bytes = DocumentCodec.encodeDocument(childPath, value);
     session.runOperation(
         "write " + childPath,
-        curator ->
-            curator.create().orSetData().creatingParentsIfNeeded().forPath(childPath, bytes));
+        curator -> {
+          // Most records exist, and a refused creation would be a second quorum write.
+          try {
+            return curator.setData().forPath(childPath, bytes);
+          } catch (KeeperException.NoNodeException _) {
+            return curator.create().orSetData().creatingParentsIfNeeded().forPath(childPath, bytes);
+          }
+        });
   }
 
   /** Deletes the record if it exists. */
@@ -112,7 +118,7 @@ public final class DocumentDirectory<T> {
   /** Starts a watch that lasts until the session is closed. */
   private void startWatch() {
     if (watching.compareAndSet(false, true)) {
-      ZnodeWatch.startWatch(session, path, this::refreshCache);
+      ZnodeWatch.startWatch(session, path, cachedValues::size, this::refreshCache);
     }
   }
 
