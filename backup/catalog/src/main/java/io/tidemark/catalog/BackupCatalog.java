@@ -72,7 +72,7 @@ public final class BackupCatalog {
 
   /** Reads the checkpoint of an incarnation, or throws {@link DamagedBackupException}. */
   public Checkpoint readCheckpoint(BackupLayout layout) {
-    return ChecksumRetries.readIntact(() -> fetchCheckpoint(layout));
+    return ChecksumRetries.readIntact(() -> new CheckpointMirror(store, layout).readResolvedCheckpoint(() -> fetchCheckpoint(layout)));
   }
 
   private Checkpoint fetchCheckpoint(BackupLayout layout) {
@@ -87,7 +87,7 @@ public final class BackupCatalog {
       throw new DamagedObjectException(
           name, "belongs to incarnation " + checkpoint.getIncarnation());
     }
-    return new CheckpointMirror(store, layout).resolveCheckpoint(checkpoint);
+    return checkpoint;
   }
 
   /** Summarizes an incarnation without a keyset. Damage is reported in the result. */

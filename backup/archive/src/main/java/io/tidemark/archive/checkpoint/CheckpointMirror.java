@@ -1,5 +1,8 @@
 package io.tidemark.archive.checkpoint;
 
+import io.tidemark.runtime.concurrent.Futures;
+import java.util.function.Supplier;
+import java.util.concurrent.Future;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
@@ -66,6 +69,30 @@ public final class CheckpointMirror {
             .map(Content::checkpoint)
             .filter(mirrored -> mirrored.revision() >= stored.revision())
             .orElse(stored);
+  }
+
+  /**
+   * Resolves the result of {@code checkpointReader}, with all requests sent at once. This is only
+   * for readers: a writer needs a mirror that was read after the version that it replaces.
+   */
+  public Checkpoint readResolvedCheckpoint(Supplier<Checkpoint> checkpointReader) {
+    if (!store.mayReplaceMissingObjects()) {
+      return checkpointReader.get();
+    }
+    Future<Optional<Checkpoint>> finalCopy =
+        Futures.startTask(new FinalCheckpoint(store, layout)::findCopy);
+    Future<Optional<Checkpoint>> mirrored =
+        Futures.startTask(() -> object.readValue().flatMap(content -> content).map(Content::checkpoint));
+    Checkpoint stored = checkpointReader.get();
+    if (stored.getState() == CheckpointState.REMOVED) {
+      return stored;
+    }
+    Checkpoint resolved =
+        Futures.awaitResult(finalCopy).or(() -> Futures.awaitResult(mirrored)).orElse(stored);
+    // A mirror that is behind may have been read too early to reveal a replaced checkpoint object.
+    return resolved.getState() == CheckpointState.REMOVED || resolved.revision() >= stored.revision()
+        ? resolved
+        : resolveCheckpoint(stored);
   }
 
   /** Returns whether an owner has found that storage ignores a condition, and keeps the mirror. */

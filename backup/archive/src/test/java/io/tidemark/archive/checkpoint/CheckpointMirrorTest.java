@@ -1,5 +1,7 @@
 package io.tidemark.archive.checkpoint;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,6 +97,37 @@ class CheckpointMirrorTest {
     assertApplied(successorStore.applyTransition(createPublish(SUCCESSOR, 300)));
     store.deleteObjects(List.of(LAYOUT.getMirrorCheckpointName()));
     assertThat(readCheckpoint().findCheckpointTs()).hasValue(300);
+  }
+
+  /** The mirror is read first, and the checkpoint only after a deposed owner has replaced it. */
+  @Test
+  void concurrentReadRevealsAReplacedCheckpointDespiteAnEarlyMirror() {
+    var mirrorRead = new CountDownLatch(1);
+    ObjectStore observed =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(store, arguments);
+              if (arguments != null && arguments[0].equals(LAYOUT.getMirrorCheckpointName())) {
+                mirrorRead.countDown();
+              }
+              return result;
+            });
+    Checkpoint resolved =
+        new CheckpointMirror(observed, LAYOUT)
+            .readResolvedCheckpoint(
+                () -> {
+                  Uninterruptibles.awaitUninterruptibly(mirrorRead);
+                  assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
+                  deleteCheckpoint();
+                  var _ = ownerStore.applyTransition(createPublish(OWNER, 150));
+                  String name = LAYOUT.getCheckpointName();
+                  return CheckpointCodec.decodeCheckpoint(
+                      name, store.getObject(name).orElseThrow().content());
+                });
+
+    assertThat(resolved.owner()).hasValue(SUCCESSOR);
+    assertThat(resolved.findCheckpointTs()).hasValue(100);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.tidemark.coordinator.owner;
 
+import io.tidemark.runtime.concurrent.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
@@ -168,9 +172,15 @@ final class CheckpointWriter {
           "storage has gone back, so this term's found segments may be gone");
     }
     checkCheckpointExists();
-    checkSnapshotExists(transition);
-    confirmLeadership(transition.owner());
-    if (!isBarrierCurrent.getAsBoolean()) {
+    Future<?> snapshotResult = startSnapshotCheck(transition);
+    boolean hasCurrentBarrier;
+    try {
+      confirmLeadership(transition.owner());
+      hasCurrentBarrier = isBarrierCurrent.getAsBoolean();
+    } finally {
+      var _ = Futures.awaitResult(snapshotResult);
+    }
+    if (!hasCurrentBarrier) {
       return new TaskEvent.BarrierOutdated();
     }
     List<String> objectsBeforeWrite = listFoundObjects();
@@ -256,16 +266,19 @@ final class CheckpointWriter {
   }
 
   /** Claims and lifecycle changes need no snapshot, so that such a task can still be removed. */
-  private void checkSnapshotExists(Transition transition) {
+  private Future<?> startSnapshotCheck(Transition transition) {
     Optional<Publication> publication =
         switch (transition) {
           case Transition.Publish publish -> Optional.of(publish.publication());
           case Transition.RecordOffsets _ -> lastPublication;
           case Transition.Claim _, Transition.ChangeLifecycle _ -> Optional.empty();
         };
-    if (publication.isPresent() && mayIgnoreConditions.get()) {
-      snapshotCheck.checkSnapshotExists(storage.get(), publication.get().snapshot());
+    if (publication.isEmpty() || !mayIgnoreConditions.get()) {
+      return CompletableFuture.completedFuture(null);
     }
+    return Futures.startTask(
+        Executors.callable(
+            () -> snapshotCheck.checkSnapshotExists(storage.get(), publication.get().snapshot())));
   }
 
   /** Ends this writer unless its recently found segments exist. */

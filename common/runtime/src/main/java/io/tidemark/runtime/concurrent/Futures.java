@@ -1,5 +1,7 @@
 package io.tidemark.runtime.concurrent;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Callable;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -13,6 +15,13 @@ import java.util.concurrent.TimeoutException;
 /** Connects the blocking control paths of a server to its asynchronous operations. */
 public final class Futures {
   private Futures() {}
+
+  /** Starts {@code task} on a virtual thread. It runs to its end even if nobody awaits it. */
+  public static <T> Future<T> startTask(Callable<T> task) {
+    var future = new FutureTask<>(task);
+    Thread.startVirtualThread(future);
+    return future;
+  }
 
   /**
    * Returns the result of {@code future}, or rethrows its {@link TidemarkException}.
