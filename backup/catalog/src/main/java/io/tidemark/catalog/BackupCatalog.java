@@ -72,7 +72,10 @@ public final class BackupCatalog {
 
   /** Reads the checkpoint of an incarnation, or throws {@link DamagedBackupException}. */
   public Checkpoint readCheckpoint(BackupLayout layout) {
-    return ChecksumRetries.readIntact(() -> new CheckpointMirror(store, layout).readResolvedCheckpoint(() -> fetchCheckpoint(layout)));
+    return ChecksumRetries.readIntact(
+        () ->
+            new CheckpointMirror(store, layout)
+                .readResolvedCheckpoint(() -> fetchCheckpoint(layout)));
   }
 
   private Checkpoint fetchCheckpoint(BackupLayout layout) {

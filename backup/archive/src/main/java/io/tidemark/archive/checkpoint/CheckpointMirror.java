@@ -1,18 +1,18 @@
 package io.tidemark.archive.checkpoint;
 
-import io.tidemark.runtime.concurrent.Futures;
-import java.util.function.Supplier;
-import java.util.concurrent.Future;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.StateObject;
 import io.tidemark.archive.StateObject.Version;
 import io.tidemark.archive.WriteSender;
+import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StorageAccessException;
 import io.tidemark.storage.StoredObject;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +82,8 @@ public final class CheckpointMirror {
     Future<Optional<Checkpoint>> finalCopy =
         Futures.startTask(new FinalCheckpoint(store, layout)::findCopy);
     Future<Optional<Checkpoint>> mirrored =
-        Futures.startTask(() -> object.readValue().flatMap(content -> content).map(Content::checkpoint));
+        Futures.startTask(
+            () -> object.readValue().flatMap(content -> content).map(Content::checkpoint));
     Checkpoint stored = checkpointReader.get();
     if (stored.getState() == CheckpointState.REMOVED) {
       return stored;
@@ -90,7 +91,8 @@ public final class CheckpointMirror {
     Checkpoint resolved =
         Futures.awaitResult(finalCopy).or(() -> Futures.awaitResult(mirrored)).orElse(stored);
     // A mirror that is behind may have been read too early to reveal a replaced checkpoint object.
-    return resolved.getState() == CheckpointState.REMOVED || resolved.revision() >= stored.revision()
+    return resolved.getState() == CheckpointState.REMOVED
+            || resolved.revision() >= stored.revision()
         ? resolved
         : resolveCheckpoint(stored);
   }

@@ -1,9 +1,5 @@
 package io.tidemark.coordinator.owner;
 
-import io.tidemark.runtime.concurrent.Futures;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
@@ -25,6 +21,7 @@ import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.statemachine.TaskEvent;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.LatencyHistograms;
+import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.storage.ConditionalWriteProbe;
 import io.tidemark.storage.RequestDuplicator;
 import io.tidemark.storage.RequestHedger;
@@ -34,6 +31,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -1,19 +1,19 @@
 package io.tidemark.metadata.zookeeper;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
-import java.time.Duration;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.MoreExecutors;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.apache.curator.framework.recipes.watch.PersistentWatcher;
 import org.apache.zookeeper.Watcher.Event.EventType;
 import org.slf4j.Logger;
@@ -23,19 +23,16 @@ import org.slf4j.LoggerFactory;
  * Passes the paths of the changed znodes under one path to a reader, in batches, until the session
  * is closed. After each connection, when any of them may have changed, it passes the path itself.
  *
- * <p>Every process of a cluster watches the members, so the pauses here grow with the number of
- * watched znodes. See journal/metadata-reads.md.
+ * <p>Every process of a cluster watches the members, so a large directory is reloaded after a
+ * random delay. Single changes do not wait for that. See journal/metadata-reads.md.
  */
 final class ZnodeWatch {
   private static final Logger logger = LoggerFactory.getLogger(ZnodeWatch.class);
 
-  /** The pause after a batch, for each znode, so that a burst of changes shares few reads. */
-  private static final Duration BATCH_PAUSE_PER_ZNODE = Duration.ofMillis(1);
-
   /** All sessions reconnect at once after a failure, when elections need the servers most. */
   private static final Duration MAX_RELOAD_DELAY_PER_ZNODE = Duration.ofMillis(20);
 
-  /** This many znodes cause no pause or delay. */
+  /** This many znodes are reloaded at once. */
   private static final int FREE_ZNODE_COUNT = 100;
 
   private final String path;
@@ -55,7 +52,8 @@ final class ZnodeWatch {
    *
    * @param znodeCount returns how many znodes {@code reader} has cached
    */
-  static void startWatch(ZooKeeperSession session, String path, IntSupplier znodeCount, Consumer<Set<String>> reader) {
+  static void startWatch(
+      ZooKeeperSession session, String path, IntSupplier znodeCount, Consumer<Set<String>> reader) {
     var watch = new ZnodeWatch(path, znodeCount, reader);
     var watcher = new PersistentWatcher(session.getCurator(), path, /* recursive= */ true);
     watcher.getResetListenable().addListener(watch::scheduleReload);
@@ -71,18 +69,15 @@ final class ZnodeWatch {
   }
 
   private void scheduleReload() {
-    long maxDelayNanos = scaleDuration(MAX_RELOAD_DELAY_PER_ZNODE).toNanos();
-    if (maxDelayNanos == 0) {
+    long maxDelayNanos =
+        MAX_RELOAD_DELAY_PER_ZNODE.toNanos() * (znodeCount.getAsInt() - FREE_ZNODE_COUNT);
+    if (maxDelayNanos <= 0) {
       addChange(path);
     } else {
       CompletableFuture.delayedExecutor(
               ThreadLocalRandom.current().nextLong(maxDelayNanos), NANOSECONDS, Runnable::run)
           .execute(() -> addChange(path));
     }
-  }
-
-  private Duration scaleDuration(Duration perZnode) {
-    return perZnode.multipliedBy(Math.max(0, znodeCount.getAsInt() - FREE_ZNODE_COUNT));
   }
 
   private void addChange(String changedPath) {
@@ -95,7 +90,6 @@ final class ZnodeWatch {
     try {
       if (!batch.isEmpty()) {
         reader.accept(batch);
-        Uninterruptibles.sleepUninterruptibly(scaleDuration(BATCH_PAUSE_PER_ZNODE));
       }
     } catch (RuntimeException e) {
       // A read fails with its connection, and the next connection starts another.

@@ -1,15 +1,15 @@
 package io.tidemark.runtime.concurrent;
 
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Callable;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 
 /** Connects the blocking control paths of a server to its asynchronous operations. */

@@ -1,7 +1,7 @@
 package io.tidemark.placement.fleet;
 
 import static java.util.function.Predicate.not;
-import java.util.Set;
+
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,24 +1,24 @@
 package io.tidemark.placement.fleet;
 
-import static java.util.Objects.requireNonNull;
-import io.tidemark.metadata.topology.Member;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.Map;
 import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.tidemark.metadata.topology.Member;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.ReplicaChange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
