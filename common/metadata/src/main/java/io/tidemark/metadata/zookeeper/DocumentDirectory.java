@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -34,7 +35,7 @@ public final class DocumentDirectory<T> {
   private final String path;
   private final Class<T> type;
   private final int batchSize;
-  private final SortedMap<String, T> cachedValues = new ConcurrentSkipListMap<>();
+  private final NavigableMap<String, T> cachedValues = new ConcurrentSkipListMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean watching = new AtomicBoolean();
 
