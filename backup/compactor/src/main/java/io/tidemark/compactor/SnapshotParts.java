@@ -1,10 +1,13 @@
 package io.tidemark.compactor;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.manifest.FileRanges;
 import io.tidemark.archive.manifest.ManifestWriter;
+import io.tidemark.archive.manifest.PackedFiles;
 import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
@@ -37,7 +40,7 @@ final class SnapshotParts {
   private final long snapshotTs;
   private final KeyRanges taskRanges;
   private final Set<String> loadedNames = new HashSet<>();
-  private final List<FileReference> files = new ArrayList<>();
+  private final List<PackedFiles> filesByPart = new ArrayList<>();
   private KeyRanges missingRanges;
 
   SnapshotParts(Backup backup, long snapshotTs) {
@@ -115,7 +118,9 @@ final class SnapshotParts {
             () -> BackupWrites.createWriter(backup),
             (pageName, page) -> BackupWrites.uploadFile(backup, pageName, page),
             ManifestWriter.DEFAULT_PAGE_BYTES);
-    files.stream().sorted(FileRanges.FILE_ORDER).forEach(writer::addFile);
+    Iterators.mergeSorted(
+            Lists.transform(filesByPart, PackedFiles::iterateFiles), FileRanges.FILE_ORDER)
+        .forEachRemaining(writer::addFile);
     FileReference manifest = BackupWrites.uploadFile(backup, name, writer.sealManifest(taskRanges));
     return SnapshotEntry.newBuilder()
         .setSnapshotTs(snapshotTs)
@@ -142,7 +147,7 @@ final class SnapshotParts {
     KeyRanges ranges = part.getTaskRanges();
     if (missingRanges.overlaps(ranges)) {
       missingRanges = missingRanges.subtract(ranges);
-      part.streamFiles().forEach(files::add);
+      filesByPart.add(new PackedFiles(part.streamFiles().toList()));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.snapshot;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
@@ -19,16 +20,13 @@ import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * The manifest entries of an unfinished base snapshot. They move from the heap to parts in storage,
@@ -45,7 +43,7 @@ final class FileCatalog {
    * The sizes that bound the heap.
    *
    * @param pageBytes the size of a part, and of a page of the manifest
-   * @param sortedBytes the size of the entries that one pass over the parts sorts
+   * @param sortedBytes the size of the entries that are sorted in the heap at once
    */
   record Limits(long pageBytes, long sortedBytes) {
     /** About 100,000 files with short keys. */
@@ -57,16 +55,13 @@ final class FileCatalog {
             Math.min(MAX_SORTED_BYTES, Runtime.getRuntime().maxMemory() / 128));
   }
 
-  /** {@code lastFile} has only its first covered range, which orders it. */
-  private record Part(String name, FileReference lastFile) {}
-
   private final ObjectStore store;
   private final TaskSpec spec;
   private final BackupLayout layout;
   private final Encryption encryption;
   private final WriteKeySelector keySelector;
   private final Limits limits;
-  private final List<Part> parts = new ArrayList<>();
+  private final List<String> partNames = new ArrayList<>();
   private final Queue<FileReference> bufferedFiles = new ConcurrentLinkedQueue<>();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
@@ -84,16 +79,8 @@ final class FileCatalog {
     bufferedBytes.addAndGet(file.getSerializedSize());
   }
 
-  /** Adds a stored part, whose entries are {@code files}. */
-  void addPart(String name, List<FileReference> files) {
-    FileReference lastFile = Collections.max(files, FileRanges.FILE_ORDER);
-    parts.add(
-        new Part(
-            name,
-            lastFile.toBuilder()
-                .clearCoveredRanges()
-                .addAllCoveredRanges(Iterables.limit(lastFile.getCoveredRangesList(), 1))
-                .build()));
+  void addPart(String name) {
+    partNames.add(name);
   }
 
   int getParallelPartReads() {
@@ -113,6 +100,13 @@ final class FileCatalog {
     for (long bytes = 0; bytes < limits.pageBytes(); bytes += files.getLast().getSerializedSize()) {
       files.add(buffered.next());
     }
+    String name = layout.getSnapshotPartDirectory(spec.startTs()) + UUID.randomUUID();
+    uploadPart(name, files);
+    addPart(name);
+    files.forEach(_ -> bufferedBytes.addAndGet(-bufferedFiles.remove().getSerializedSize()));
+  }
+
+  private void uploadPart(String name, List<FileReference> files) {
     var ranges =
         KeyRanges.fromMessages(
             files.stream().flatMap(file -> file.getCoveredRangesList().stream()).toList());
@@ -121,11 +115,8 @@ final class FileCatalog {
             .setSnapshotTs(spec.startTs())
             .addAllTaskRanges(ranges.toMessages())
             .addAllFiles(files);
-    String name = layout.getSnapshotPartDirectory(spec.startTs()) + UUID.randomUUID();
     uploadFile(
         name, keySelector.createWriter().sealFile(FileFooter.newBuilder().setSnapshotPart(part)));
-    addPart(name, files);
-    files.forEach(_ -> bufferedBytes.addAndGet(-bufferedFiles.remove().getSerializedSize()));
   }
 
   /** Returns the entries of a part, or throws {@link DamagedObjectException}. */
@@ -151,27 +142,60 @@ final class FileCatalog {
             keySelector::createWriter,
             this::uploadFile,
             limits.pageBytes());
-    List<FileReference> files = selectFirstFiles(_ -> true);
-    while (!files.isEmpty()) {
-      files.forEach(writer::addFile);
-      FileReference lastFile = files.getLast();
-      files = selectFirstFiles(file -> FileRanges.FILE_ORDER.compare(file, lastFile) > 0);
+    FileReference previous = null;
+    for (var files = Iterators.mergeSorted(sortRuns(), FileRanges.FILE_ORDER); files.hasNext(); ) {
+      FileReference file = files.next();
+      if (previous == null || !file.getName().equals(previous.getName())) {
+        writer.addFile(file);
+      }
+      previous = file;
     }
     return writer.sealManifest(spec.ranges());
   }
 
-  /** Returns, in manifest order, the first of the remaining entries. */
-  private List<FileReference> selectFirstFiles(Predicate<FileReference> isRemaining) {
-    Stream<FileReference> storedFiles =
-        parts.stream()
-            .filter(part -> isRemaining.test(part.lastFile()))
-            .gather(Gatherers.mapConcurrent(getParallelPartReads(), part -> readPart(part.name())))
-            .flatMap(List::stream);
-    var firstFiles = new FirstFiles(limits.sortedBytes());
-    Stream.concat(storedFiles, bufferedFiles.stream())
-        .filter(isRemaining)
-        .forEach(firstFiles::addFile);
-    return firstFiles.listFiles();
+  /** Returns all entries as sorted runs. Only the last run stays in the heap. */
+  private List<Iterator<FileReference>> sortRuns() {
+    List<Iterator<FileReference>> runs = new ArrayList<>();
+    List<FileReference> run = new ArrayList<>(bufferedFiles);
+    long runBytes = 0;
+    for (List<String> batch : Lists.partition(partNames, getParallelPartReads())) {
+      if (runBytes >= limits.sortedBytes()) {
+        runs.add(storeRun(run));
+        run.clear();
+        runBytes = 0;
+      }
+      for (List<FileReference> files :
+          batch.stream().gather(Gatherers.mapConcurrent(batch.size(), this::readPart)).toList()) {
+        run.addAll(files);
+        runBytes += files.stream().mapToLong(FileReference::getSerializedSize).sum();
+      }
+    }
+    run.sort(FileRanges.FILE_ORDER);
+    runs.add(run.iterator());
+    return runs;
+  }
+
+  /**
+   * Stores {@code files} in order, as objects that are named like pages. No manifest lists those,
+   * so a compactor deletes them together with the parts.
+   */
+  private Iterator<FileReference> storeRun(List<FileReference> files) {
+    files.sort(FileRanges.FILE_ORDER);
+    long runBytes = files.stream().mapToLong(FileReference::getSerializedSize).sum();
+    int filesPerPage = Math.clamp(files.size() * limits.pageBytes() / runBytes, 1, files.size());
+    List<String> names =
+        Lists.partition(files, filesPerPage).stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    getParallelPartReads(),
+                    page -> {
+                      String name = layout.generateManifestPageName(spec.startTs());
+                      uploadPart(name, page);
+                      return name;
+                    }))
+            .toList();
+    return Iterators.concat(
+        Iterators.transform(names.iterator(), name -> readPart(name).iterator()));
   }
 
   private void uploadFile(String name, SealedFile file) {

@@ -53,10 +53,10 @@ final class SnapshotFileSet {
   private final FileCatalog catalog;
   private long storedBytes;
 
-  /** What earlier owners have left and this one has not loaded. File names omit the directory. */
+  /** What earlier owners have left and this one has not loaded. */
   private final Set<String> unloadedParts = ConcurrentHashMap.newKeySet();
 
-  private final Map<String, Long> sizesByUnloadedFile = new ConcurrentHashMap<>();
+  private final ListedFiles unloadedFiles;
   private String lastListedName = "";
   private boolean isListed;
 
@@ -65,6 +65,7 @@ final class SnapshotFileSet {
     spec = storage.spec();
     layout = storage.getLayout();
     dataDirectory = layout.getSnapshotDataDirectory(spec.startTs());
+    unloadedFiles = new ListedFiles(dataDirectory);
     encryption = storage.loadEncryption();
     coverage = new CoverageMap(spec.ranges());
     catalog = new FileCatalog(storage, encryption, limits);
@@ -88,17 +89,16 @@ final class SnapshotFileSet {
               part.getValue().ifPresent(files -> loadPart(part.getKey(), files));
               unloadedParts.remove(part.getKey());
             });
-    List.copyOf(sizesByUnloadedFile.entrySet()).stream()
+    unloadedFiles
+        .streamFiles()
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_READS,
-                file ->
-                    Map.entry(
-                        file.getKey(), readFile(dataDirectory + file.getKey(), file.getValue()))))
+                file -> Map.entry(file.getKey(), readFile(file.getKey(), file.getValue()))))
         .forEach(
             file -> {
               file.getValue().ifPresent(this::addEntry);
-              sizesByUnloadedFile.remove(file.getKey());
+              unloadedFiles.removeFile(file.getKey());
               catalog.storeFullParts();
             });
   }
@@ -112,7 +112,7 @@ final class SnapshotFileSet {
         .listObjects(dataDirectory, lastListedName)
         .forEach(
             file -> {
-              sizesByUnloadedFile.put(getSimpleName(file.name()), file.sizeBytes());
+              unloadedFiles.addFile(file.name(), file.sizeBytes());
               lastListedName = file.name();
             });
     isListed = true;
@@ -121,20 +121,13 @@ final class SnapshotFileSet {
   /** Ignores a part unless the listing has all its files, and no other part has supplied any. */
   private void loadPart(String name, List<FileReference> files) {
     if (files.stream()
-        .allMatch(
-            file ->
-                sizesByUnloadedFile.getOrDefault(getSimpleName(file.getName()), -1L)
-                    == file.getSizeBytes())) {
-      catalog.addPart(name, files);
+        .allMatch(file -> unloadedFiles.containsFile(file.getName(), file.getSizeBytes()))) {
+      catalog.addPart(name);
       for (FileReference file : files) {
-        sizesByUnloadedFile.remove(getSimpleName(file.getName()));
+        unloadedFiles.removeFile(file.getName());
         mergeCoverage(file);
       }
     }
-  }
-
-  private String getSimpleName(String fileName) {
-    return fileName.substring(dataDirectory.length());
   }
 
   /**

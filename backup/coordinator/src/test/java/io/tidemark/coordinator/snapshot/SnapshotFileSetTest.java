@@ -40,6 +40,7 @@ class SnapshotFileSetTest {
   private static final int FILE_COUNT = 500;
 
   private final AtomicInteger footerReadCount = new AtomicInteger();
+  private final AtomicInteger objectReadCount = new AtomicInteger();
   private volatile int footerReadsPerFailure = Integer.MAX_VALUE;
   private TaskStorage storage;
 
@@ -51,6 +52,9 @@ class SnapshotFileSetTest {
           if (method.getName().equals("getRange")
               && footerReadCount.incrementAndGet() % footerReadsPerFailure == 0) {
             throw new UnavailableException("injected read failure");
+          }
+          if (method.getName().equals("getObject")) {
+            objectReadCount.incrementAndGet();
           }
           return method.invoke(store, arguments);
         };
@@ -121,6 +125,19 @@ class SnapshotFileSetTest {
         .doesNotHaveDuplicates()
         .isSortedAccordingTo(FileRanges.FILE_ORDER);
     assertThat(manifest.sumStoredBytes()).isEqualTo(resumed.getStoredBytes());
+  }
+
+  @Test
+  void manifestNeedsALinearNumberOfReads() {
+    SnapshotFileSet files = loadFiles();
+    addShuffledFiles(files);
+    long partCount =
+        storage.store().listObjects(storage.getLayout().getSnapshotPartDirectory(START_TS)).count();
+    objectReadCount.set(0);
+
+    files.writeManifest();
+
+    assertThat(objectReadCount).hasValueBetween((int) partCount + 1, 3 * (int) partCount);
   }
 
   @Test

@@ -68,10 +68,20 @@ final class CompactedLogScan {
 
   /** Lists the files that may hold selected versions, and passes on the selected range deletes. */
   List<FileReference> listFiles(Consumer<RangeDelete> rangeDeletes) {
-    List<Listing> listings = readManifests(logs);
-    listings.forEach(this::checkIntact);
-    listings.forEach(listing -> listing.rangeDeletes().forEach(rangeDeletes));
-    return listings.stream().flatMap(listing -> listing.files().stream()).toList();
+    List<FileReference> files = new ArrayList<>();
+    forEachLog(files::addAll, rangeDeletes);
+    return files;
+  }
+
+  /** As {@link #listFiles}, but passes on the files of one log at a time. */
+  void forEachLog(Consumer<List<FileReference>> files, Consumer<RangeDelete> rangeDeletes) {
+    for (List<Log> batch : Lists.partition(logs, 2 * PARALLEL_MANIFEST_READS)) {
+      for (Listing listing : readManifests(batch)) {
+        checkIntact(listing);
+        listing.rangeDeletes().forEach(rangeDeletes);
+        files.accept(listing.files());
+      }
+    }
   }
 
   /** As {@link #listFiles}, in bounded heap, and without the files of damaged logs. */

@@ -4,6 +4,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.RangeDelete;
+import io.tidemark.archive.manifest.PackedFiles;
 import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.RecordSummary;
@@ -13,10 +14,12 @@ import io.tidemark.catalog.HistoryPeriod;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
 import io.tidemark.restore.sort.RecordCursor;
+import io.tidemark.restore.sort.SampleSet;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.StateResolver;
 import io.tidemark.restore.sort.VersionPolicy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,13 +29,20 @@ import java.util.stream.Stream;
 /**
  * The state at a time, as far as the log is compacted. The files of a snapshot and of compacted
  * logs are large and sorted, so they are merged directly from storage, in any key range. An
- * inherited base adds the files of the ancestors. Immutable.
+ * inherited base adds the files of the ancestors. The heap holds no list of a snapshot's files, and
+ * those of the logs are {@linkplain PackedFiles packed}. Immutable.
  */
 public final class CompactedState {
   /** The files of one snapshot or of one incarnation's logs, and the times to select from them. */
-  private record Layer(List<FileReference> files, long afterTs, long untilTs) {
+  private record Layer(
+      Function<KeyRanges, Stream<FileReference>> files, long afterTs, long untilTs) {
     RecordFilter createFilter(KeyRanges ranges) {
       return new RecordFilter(ranges, afterTs, untilTs);
+    }
+
+    Stream<FileReference> streamFiles(KeyRanges ranges) {
+      RecordFilter filter = createFilter(ranges);
+      return files.apply(ranges).filter(file -> filter.maySelectAny(file.getRecords()));
     }
   }
 
@@ -40,7 +50,9 @@ public final class CompactedState {
   private final List<Layer> layers = new ArrayList<>();
   private final List<HistoryPeriod> uncompactedPeriods = new ArrayList<>();
   private final List<RangeDelete> rangeDeletes = new ArrayList<>();
+  private final SampleSet samples = new SampleSet();
   private final HistoryPeriod root;
+  private int logCount;
 
   /** Reads the manifests. It does not check that the snapshot's files cover the task's ranges. */
   public CompactedState(Backup backup, long timestamp) {
@@ -59,7 +71,19 @@ public final class CompactedState {
     long snapshotTs = snapshot.getSnapshotTs();
     // A log file can hold a put from before the snapshot without the delete that followed it.
     var logs = new CompactedLogScan(source, new RecordFilter(ranges, snapshotTs, untilTs));
-    layers.add(new Layer(logs.listFiles(rangeDeletes::add), snapshotTs, untilTs));
+    List<PackedFiles> logFiles = new ArrayList<>();
+    logs.forEachLog(
+        files -> {
+          files.forEach(this::addSample);
+          logFiles.add(new PackedFiles(files));
+        },
+        rangeDeletes::add);
+    logCount += logFiles.size();
+    layers.add(
+        new Layer(
+            slice -> logFiles.stream().flatMap(log -> log.streamFiles(slice)),
+            snapshotTs,
+            untilTs));
     if (logs.getEndTs() < untilTs) {
       uncompactedPeriods.add(new HistoryPeriod(source, logs.getEndTs(), untilTs));
     }
@@ -67,10 +91,16 @@ public final class CompactedState {
       return addLayers(source.openParent(), source.getParentLink().restoredTs(), ranges);
     }
     StoredManifest manifest = source.readSnapshotManifest(snapshot);
-    layers.add(
-        new Layer(
-            manifest.streamFiles(ranges).toList(), Long.MIN_VALUE, manifest.getRestorableTs()));
+    manifest.streamFiles(ranges).forEach(this::addSample);
+    layers.add(new Layer(manifest::streamFiles, Long.MIN_VALUE, manifest.getRestorableTs()));
     return new HistoryPeriod(source, snapshotTs, untilTs);
+  }
+
+  private void addSample(FileReference file) {
+    RecordSummary records = file.getRecords();
+    if (records.getRecordCount() > 0) {
+      samples.addSample(new KeySample(Key.of(records.getFirstKey()), records.getLogicalBytes()));
+    }
   }
 
   /** Returns the period that starts at the snapshot whose files this state reads. */
@@ -88,32 +118,24 @@ public final class CompactedState {
     return new KeyDistribution(listSamples()).splitRange(KeyRange.ALL, logicalBytes);
   }
 
-  /** Returns the logical size of each file, at its first key. */
+  /** Returns the logical sizes of the files, at their first keys. */
   public List<KeySample> listSamples() {
-    return streamSummaries()
-        .filter(records -> records.getRecordCount() > 0)
-        .map(records -> new KeySample(Key.of(records.getFirstKey()), records.getLogicalBytes()))
-        .toList();
+    return Collections.unmodifiableList(samples.listSamples());
+  }
+
+  /** Returns the number of compacted logs, of which a read of any range opens a file each. */
+  public int getLogCount() {
+    return logCount;
   }
 
   /** Returns the number of files that a read of {@code ranges} opens. */
   public long countFiles(KeyRanges ranges) {
-    return layers.stream()
-        .flatMap(
-            layer ->
-                layer.files().stream()
-                    .map(FileReference::getRecords)
-                    .filter(layer.createFilter(ranges)::maySelectAny))
-        .count();
+    return layers.stream().mapToLong(layer -> layer.streamFiles(ranges).count()).sum();
   }
 
   /** Returns the size of the keys and values of all versions in the files. */
   public long sumLogicalBytes() {
-    return streamSummaries().mapToLong(RecordSummary::getLogicalBytes).sum();
-  }
-
-  private Stream<RecordSummary> streamSummaries() {
-    return layers.stream().flatMap(layer -> layer.files().stream()).map(FileReference::getRecords);
+    return KeySample.sumBytes(samples.listSamples());
   }
 
   /**
@@ -135,7 +157,9 @@ public final class CompactedState {
         layers.stream()
             .flatMap(
                 layer ->
-                    FileSequence.groupFiles(layer.files(), layer.createFilter(ranges)).stream())
+                    FileSequence.groupFiles(
+                        layer.streamFiles(ranges).toList(), layer.createFilter(ranges))
+                        .stream())
             .toList();
     var resolver =
         new StateResolver(

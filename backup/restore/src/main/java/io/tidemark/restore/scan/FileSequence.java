@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -23,17 +25,22 @@ record FileSequence(List<FileReference> files, RecordFilter filter) {
   /** Arranges the files that {@code filter} needs into as few sequences as possible. */
   static List<FileSequence> groupFiles(List<FileReference> files, RecordFilter filter) {
     List<List<FileReference>> groups = new ArrayList<>();
+    var groupsByLastKey =
+        new PriorityQueue<Map.Entry<Key, List<FileReference>>>(Map.Entry.comparingByKey());
     for (FileReference file :
         files.stream()
             .filter(candidate -> filter.maySelectAny(candidate.getRecords()))
             .sorted(Comparator.comparing(FileSequence::getFirstKey))
             .toList()) {
-      Key firstKey = getFirstKey(file);
-      groups.stream()
-          .filter(group -> getLastKey(group.getLast()).compareTo(firstKey) < 0)
-          .findFirst()
-          .ifPresentOrElse(
-              group -> group.add(file), () -> groups.add(new ArrayList<>(List.of(file))));
+      boolean fits =
+          !groupsByLastKey.isEmpty()
+              && groupsByLastKey.element().getKey().compareTo(getFirstKey(file)) < 0;
+      List<FileReference> group = fits ? groupsByLastKey.remove().getValue() : new ArrayList<>();
+      if (!fits) {
+        groups.add(group);
+      }
+      group.add(file);
+      groupsByLastKey.add(Map.entry(getLastKey(file), group));
     }
     return groups.stream().map(group -> new FileSequence(group, filter)).toList();
   }

@@ -25,6 +25,14 @@ import java.util.function.Function;
  * Thread-safe.
  */
 public final class ProvenState implements AutoCloseable {
+  /**
+   * A slice reads a footer and a partial block of each log, which this keeps under a tenth of it.
+   */
+  private static final long SLICE_BYTES_PER_LOG = 4 << 20;
+
+  /** The logs for which a slice of 1 GiB is large enough. */
+  private static final int BASE_LOG_COUNT = 256;
+
   private final KeyRanges ranges;
   private final SortResources resources;
   private final CompactedState files;
@@ -94,9 +102,13 @@ public final class ProvenState implements AutoCloseable {
         Streams.concat(files.listSamples().stream(), uncompacted.listSamples().stream()).toList());
   }
 
-  /** Partitions the ranges, in key order, into slices of about {@code logicalBytes}. */
+  /**
+   * Partitions the ranges, in key order, into slices of about {@code logicalBytes}, or more if
+   * there are many logs.
+   */
   public List<KeyRanges> splitRanges(long logicalBytes) {
-    return estimateDistribution().splitRange(KeyRange.ALL, logicalBytes).stream()
+    long extraBytes = SLICE_BYTES_PER_LOG * Math.max(0, files.getLogCount() - BASE_LOG_COUNT);
+    return estimateDistribution().splitRange(KeyRange.ALL, logicalBytes + extraBytes).stream()
         .map(ranges::intersect)
         .filter(slice -> !slice.isEmpty())
         .toList();
