@@ -70,6 +70,8 @@ class SimulationTest {
             "collected commit records",
             "move finishes",
             "abandoned runs",
+            "added destinations",
+            "removed destinations",
             "missing objects",
             "rejected runs",
             "checkpoint writes running",

@@ -2,6 +2,7 @@ package io.tidemark.simulation.backup;
 
 import static io.tidemark.simulation.check.Violations.checkProperty;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
@@ -10,6 +11,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.coordinator.statemachine.TaskEffect;
 import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskIntent;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskSpec;
@@ -21,7 +23,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The task registry, and an operator who keeps changing the tasks under two names. */
+/**
+ * The task registry, and an operator who keeps changing the tasks under two names, and their
+ * destinations.
+ */
 public final class Tasks {
   private static final List<TaskName> NAMES =
       List.of(new TaskName("first"), new TaskName("second"));
@@ -81,30 +86,74 @@ public final class Tasks {
     if (!isOperatorActive) {
       return;
     }
-    IncarnationId incarnation = startTask(name);
-    registry =
-        switch (environment.drawInt(30)) {
-          case 0, 1 -> registry.setIntent(incarnation, TaskIntent.PAUSE);
-          case 2, 3 -> registry.setIntent(incarnation, TaskIntent.REMOVE);
-          case 4 -> registry.failTask(incarnation, "the backlog is too large");
-          default -> registry;
-        };
+    TaskSpec member = startTask(name);
+    List<TaskRecord> destinations = new TaskDestinations(registry).listCurrent(member);
+    TaskRecord drawn = environment.drawElement(destinations);
+    switch (environment.drawInt(30)) {
+      case 0, 1 -> setIntent(member, TaskIntent.PAUSE);
+      case 2, 3 -> setIntent(member, TaskIntent.REMOVE);
+      case 4 -> registry = registry.failTask(drawn.getIncarnation(), "the backlog is too large");
+      case 5 -> {
+        if (destinations.size() < TaskDestinations.MAX_COUNT) {
+          addDestination(member, environment.issueTimestamp());
+        }
+      }
+      case 6, 7, 8 -> {
+        if (destinations.size() > 1) {
+          registry = new TaskDestinations(registry).removeDestination(bindTarget(drawn));
+          environment.incrementCounter("removed destinations");
+        }
+      }
+      default -> {}
+    }
   }
 
-  /** Registers, replaces or resumes the task, whichever makes it run. */
-  private IncarnationId startTask(TaskName name) {
-    registry
-        .findTask(name)
-        .filter(TaskRecord::hasFailed)
-        .ifPresent(task -> registry = registry.setIntent(task.getIncarnation(), TaskIntent.REMOVE));
+  /**
+   * Registers, replaces or resumes the task, whichever makes it run. Failed destinations are
+   * removed.
+   */
+  private TaskSpec startTask(TaskName name) {
+    for (TaskRecord task : registry.tasks()) {
+      if (task.getName().equals(name) && task.hasFailed()) {
+        registry = registry.setIntent(task.getIncarnation(), TaskIntent.REMOVE);
+      }
+    }
     if (registry.findTask(name).isEmpty()) {
       TaskSpec spec = drawSpec(name);
-      backups.put(spec.incarnation(), new Backup(environment, spec, history));
-      registry = registry.registerTask(spec);
+      registerDestination(spec);
+      if (environment.drawChance(0.2)) {
+        addDestination(spec, spec.startTs());
+      }
     }
-    IncarnationId incarnation = registry.findTask(name).orElseThrow().getIncarnation();
-    registry = registry.setIntent(incarnation, TaskIntent.RUN);
-    return incarnation;
+    TaskSpec member = registry.findTask(name).orElseThrow().spec();
+    if (registry.findTask(name).orElseThrow().intent() == TaskIntent.PAUSE) {
+      setIntent(member, TaskIntent.RUN);
+    }
+    return member;
+  }
+
+  private void setIntent(TaskSpec member, TaskIntent intent) {
+    var destinations = new TaskDestinations(registry);
+    registry =
+        destinations.setIntent(
+            Lists.transform(destinations.listCurrent(member), Tasks::bindTarget),
+            intent,
+            /* isForTask= */ true);
+  }
+
+  private static TaskDestinations.Target bindTarget(TaskRecord task) {
+    return new TaskDestinations.Target(task.getIncarnation(), task.intentVersion());
+  }
+
+  private void addDestination(TaskSpec member, long startTs) {
+    var incarnation = new IncarnationId("incarnation-" + backups.size());
+    registerDestination(member.createDestination(incarnation, "s3://" + incarnation, startTs));
+    environment.incrementCounter("added destinations");
+  }
+
+  private void registerDestination(TaskSpec spec) {
+    backups.put(spec.incarnation(), new Backup(environment, spec, history));
+    registry = registry.registerTask(spec);
   }
 
   private TaskSpec drawSpec(TaskName name) {

@@ -9,6 +9,7 @@ import io.tidemark.cli.option.ConfigSettingOption;
 import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.testkit.chaos.ChaosOptions;
 import io.tidemark.testkit.chaos.ChaosResult;
 import io.tidemark.testkit.chaos.ChaosRun;
@@ -95,6 +96,13 @@ public final class ChaosCommand extends BaseCommand {
           "Also run a standby in a second cluster, with random faults of its own, and promote it at the end.")
   private boolean hasStandby;
 
+  @Option(
+      names = "--destinations",
+      paramLabel = "N",
+      description =
+          "Destinations of each task, up to 3. With several, each storage-* fault acts on one of them. Default: ${DEFAULT-VALUE}.")
+  private int destinationCount = 1;
+
   @Option(names = "--tls", description = "Use mutual TLS.")
   private boolean tls;
 
@@ -104,6 +112,14 @@ public final class ChaosCommand extends BaseCommand {
 
   @Override
   protected void execute() throws IOException, InterruptedException {
+    if (destinationCount < 1 || destinationCount > TaskDestinations.MAX_COUNT) {
+      throw createUsageError(
+          "--destinations must be from 1 to %d: %d"
+              .formatted(TaskDestinations.MAX_COUNT, destinationCount));
+    }
+    if (destinationCount > 1 && hasStandby) {
+      throw createUsageError("--standby needs --destinations 1");
+    }
     printProgress("Seed: " + seed.getSeed());
     var _ = workingDirectory.runInDirectory(directory -> reportResult(runFaults(directory)));
     printProgress("No violation.");
@@ -149,6 +165,7 @@ public final class ChaosCommand extends BaseCommand {
             faultKinds,
             rounds.stream().map(RoundScript::parseScript).toList(),
             encrypted,
+            destinationCount,
             duration,
             seed.getSeed());
     return new ChaosRun(options, this::printProgress).runAndCheck();

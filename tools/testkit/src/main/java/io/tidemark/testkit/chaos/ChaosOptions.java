@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory receives the cluster, its logs and the recording
  * @param standbyCluster follows the backup under random faults of its own, unless it is null
  * @param scripts the rounds to run; if there is none, rounds are drawn from {@code faultKinds}
+ * @param destinationCount if above 1, a fault of the whole storage acts on one destination
  * @param duration the time after which no further round is drawn
  * @param seed decides the faults and the workload, but not the scheduling of the processes
  */
@@ -27,6 +28,7 @@ public record ChaosOptions(
     List<FaultKind> faultKinds,
     List<RoundScript> scripts,
     boolean encrypted,
+    int destinationCount,
     Duration duration,
     long seed) {
   /** Under this, a run of minutes discards history many times, and moves regions as files. */

@@ -4,19 +4,22 @@ import static io.tidemark.testkit.checker.Guarantee.BOUNDED_LAG;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.client.KeyValue;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.config.ClusterConfig;
-import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
 import io.tidemark.storage.S3Settings;
 import io.tidemark.testkit.chaos.ChaosResult.Round;
 import io.tidemark.testkit.checker.Findings;
@@ -28,7 +31,6 @@ import io.tidemark.testkit.fault.FaultInjector;
 import io.tidemark.testkit.fault.FaultKind;
 import io.tidemark.testkit.fault.Leaders;
 import io.tidemark.testkit.recording.LifecycleEvent.Bounds;
-import io.tidemark.testkit.recording.LifecycleEvent.Task;
 import io.tidemark.testkit.recording.Recorder;
 import io.tidemark.testkit.recording.Recording;
 import io.tidemark.testkit.standby.StandbyCommands;
@@ -45,6 +47,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -119,7 +122,6 @@ public final class ChaosRun {
     LocalCluster cluster = LocalCluster.create(options.directory(), options.cluster());
     try (var faultCluster = FaultCluster.attachProxies(cluster);
         var _ = faultCluster.routeClients();
-        ObjectStore store = cluster.openStorage();
         StandbyWorkload standby = createStandby(cluster)) {
       LoadResult load = recordRun(faultCluster, standby);
       progress.accept("Checking the recording in " + recording.directory());
@@ -128,7 +130,11 @@ public final class ChaosRun {
       if (standby != null) {
         standby.getChecksums().forEach(checker::checkStandbyState);
       }
-      checker.checkRecording(store, /* sampleCount= */ 3, random);
+      var s3Settings = S3Settings.fromEnvironment(cluster.getEnvironment());
+      checker.checkRecording(
+          task -> ObjectStores.open(task.toStorageUrl(cluster.getStorageUrl()), s3Settings),
+          /* sampleCount= */ 3,
+          random);
       return new ChaosResult(
           rounds, load.ledger(), load.churn(), findings.getCheckCounts(), findings.getViolations());
     } catch (ExecutionException e) {
@@ -177,12 +183,19 @@ public final class ChaosRun {
       long warmUpTs = warmUpTransactions(client);
       var tasks =
           new TaskCommandWorkload(
-              admin, cluster.getStorageUrl(), recording.findKeysetFile(), recorder);
-      Task task =
-          tasks.startTask(
-              MAIN_TASK, List.of(new Bounds("", "")), RETENTION, UnaryOperator.identity());
-      var monitor = new RecoveryMonitor(task);
-      faultCluster.storage().addListener(monitor::observeWrite);
+              admin,
+              cluster.getStorageUrl(),
+              options.destinationCount(),
+              recording.findKeysetFile(),
+              recorder);
+      List<RecoveryMonitor> monitors =
+          tasks
+              .startTask(
+                  MAIN_TASK, List.of(new Bounds("", "")), RETENTION, UnaryOperator.identity())
+              .stream()
+              .map(RecoveryMonitor::new)
+              .toList();
+      monitors.forEach(monitor -> faultCluster.storage().addListener(monitor::observeWrite));
 
       var ledger = new LedgerWorkload(config, ledgerOptions, recorder::recordTransaction);
       Future<LedgerResult> ledgerResult = executor.submit(ledger::runPayments);
@@ -196,7 +209,7 @@ public final class ChaosRun {
       Instant endTime = Instant.now().plus(options.duration());
       // The first round has no faults: it waits for the first checkpoint. Before that, commands
       // that read the backup fail at once, so their workloads would only keep starting JVMs.
-      boolean hasStarted = runRound(faultCluster, List.of(), monitor, ledger);
+      boolean hasStarted = runRound(faultCluster, List.of(), monitors, ledger);
       var commands = new BackupCommands(cluster, MAIN_TASK, recording);
       var tenant =
           new RollbackWorkload(
@@ -223,7 +236,7 @@ public final class ChaosRun {
                 return null;
               });
       if (hasStarted) {
-        runFaultRounds(faultCluster, monitor, ledger, endTime);
+        runFaultRounds(faultCluster, monitors, ledger, endTime);
       }
       hasFaults.set(false);
       following.get();
@@ -266,7 +279,10 @@ public final class ChaosRun {
   }
 
   private void runFaultRounds(
-      FaultCluster faultCluster, RecoveryMonitor monitor, LedgerWorkload ledger, Instant endTime)
+      FaultCluster faultCluster,
+      List<RecoveryMonitor> monitors,
+      LedgerWorkload ledger,
+      Instant endTime)
       throws InterruptedException, ExecutionException {
     LocalCluster cluster = faultCluster.cluster();
     boolean hasRecovered = true;
@@ -277,31 +293,39 @@ public final class ChaosRun {
               && runRound(
                   faultCluster,
                   script.createFaults(leaders::resolveTarget, random),
-                  monitor,
+                  monitors,
                   ledger);
     }
     var planner = new FaultPlanner(options.faultKinds(), cluster.listProcesses(), random);
     while (options.scripts().isEmpty()
         && Instant.now().isBefore(endTime)
         && findings.getViolations().isEmpty()) {
-      var _ = runRound(faultCluster, planner.planRound(), monitor, ledger);
+      var _ = runRound(faultCluster, planner.planRound(), monitors, ledger);
     }
   }
 
   /** Returns whether the cluster has recovered from {@code faults}. */
   private boolean runRound(
-      FaultCluster faultCluster, List<Fault> faults, RecoveryMonitor monitor, LedgerWorkload ledger)
+      FaultCluster faultCluster,
+      List<Fault> faults,
+      List<RecoveryMonitor> monitors,
+      LedgerWorkload ledger)
       throws InterruptedException, ExecutionException {
     progress.accept(Instant.now() + " " + faults);
     long initialCommitCount = ledger.getCommittedCount();
     var stopwatch = Stopwatch.createStarted();
-    injectFaults(faultCluster, faults);
+    injectFaults(faultCluster, faults, monitors);
     double commitsPerSecond =
         (ledger.getCommittedCount() - initialCommitCount)
             * 1e3
             / Math.max(1, stopwatch.elapsed().toMillis());
     stopwatch.reset().start();
-    boolean hasRecovered = monitor.waitUntilRecovered(ledger::getCommittedCount);
+    boolean hasRecovered =
+        !ConcurrentCalls.mapAll(
+                monitors, monitors.size(), monitor -> waitUntilRecovered(monitor, ledger))
+            .contains(false);
+    Map<RecoveryMonitor, Double> maxLags = Maps.toMap(monitors, RecoveryMonitor::takeMaxLagSeconds);
+    checkOtherDestinations(faults, monitors, maxLags);
     findings.checkCondition(
         BOUNDED_LAG,
         hasRecovered,
@@ -312,7 +336,7 @@ public final class ChaosRun {
         new Round(
             faults,
             commitsPerSecond,
-            monitor.takeMaxLagSeconds(),
+            Collections.max(maxLags.values()),
             stopwatch.elapsed().toMillis() / 1e3);
     rounds.add(round);
     if (faults.size() == 1 && PARTIAL_FAULTS.contains(faults.getFirst().kind())) {
@@ -332,14 +356,60 @@ public final class ChaosRun {
     return hasRecovered;
   }
 
-  private void injectFaults(FaultCluster faultCluster, List<Fault> faults)
+  private static boolean waitUntilRecovered(RecoveryMonitor monitor, LedgerWorkload ledger) {
+    try {
+      return monitor.waitUntilRecovered(ledger::getCommittedCount);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UnavailableException("interrupted while waiting for a recovery", e);
+    }
+  }
+
+  /** Returns the one destination on which {@code fault} acts, or empty if it acts on all. */
+  private static Optional<RecoveryMonitor> findFaultyDestination(
+      Fault fault, List<RecoveryMonitor> monitors) {
+    return monitors.size() > 1 && fault.kind().name().startsWith("STORAGE_")
+        ? Optional.of(monitors.get(Math.floorMod(fault.seed(), monitors.size())))
+        : Optional.empty();
+  }
+
+  /** Requires a normal lag of the other destinations while one has the only fault. */
+  private void checkOtherDestinations(
+      List<Fault> faults, List<RecoveryMonitor> monitors, Map<RecoveryMonitor, Double> maxLags) {
+    if (faults.size() == 1) {
+      findFaultyDestination(faults.getFirst(), monitors)
+          .ifPresent(
+              faulty -> {
+                double lagSeconds =
+                    Collections.max(
+                        Maps.filterKeys(maxLags, monitor -> !monitor.equals(faulty)).values());
+                progress.accept(
+                    "  maximum lag of the other destinations %.1f s".formatted(lagSeconds));
+                findings.checkCondition(
+                    BOUNDED_LAG,
+                    lagSeconds * 1e3 <= RecoveryMonitor.NORMAL_LAG_MILLIS,
+                    "a lag of %s s while another destination had %s",
+                    lagSeconds,
+                    faults);
+              });
+    }
+  }
+
+  private void injectFaults(
+      FaultCluster faultCluster, List<Fault> faults, List<RecoveryMonitor> monitors)
       throws InterruptedException, ExecutionException {
     List<Future<?>> injections = new ArrayList<>();
     for (Fault fault : faults) {
       injections.add(
           executor.submit(
               () -> {
-                new FaultInjector(faultCluster, fault).injectFault();
+                Optional<RecoveryMonitor> faulty = findFaultyDestination(fault, monitors);
+                new FaultInjector(
+                        faultCluster,
+                        fault,
+                        request ->
+                            faulty.map(monitor -> monitor.isOwnRequest(request)).orElse(true))
+                    .injectFault();
                 return null;
               }));
     }

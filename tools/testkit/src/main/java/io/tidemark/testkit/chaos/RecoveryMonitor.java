@@ -3,24 +3,37 @@ package io.tidemark.testkit.chaos;
 import io.tidemark.api.Timestamps;
 import io.tidemark.runtime.text.Json;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
+import io.tidemark.testkit.storage.StorageRequest;
 import io.tidemark.testkit.storage.StorageWrite;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
-/** Follows the checkpoint of one task as storage accepts it. Thread-safe. */
+/** Follows the checkpoint of one destination as storage accepts it. Thread-safe. */
 final class RecoveryMonitor {
   /** The lag that a healthy cluster promises, so it also bounds the recovery from a fault. */
   static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final long NORMAL_LAG_MILLIS = 4000;
+  static final long NORMAL_LAG_MILLIS = 4000;
 
+  private final Task task;
   private final String checkpointName;
   private long checkpointMillis;
   private long maxLagMillis;
 
   RecoveryMonitor(Task task) {
+    this.task = task;
     this.checkpointName = task.toDirectory() + "checkpoint.json";
     this.checkpointMillis = Timestamps.toMillis(task.startTs());
+  }
+
+  /**
+   * Returns whether {@code request} is for this destination. A batch delete counts for the first.
+   */
+  boolean isOwnRequest(StorageRequest request) {
+    String uri = request.uri().toString();
+    return task.destination().isEmpty()
+        ? !uri.contains(TaskCommandWorkload.DESTINATION_PREFIX)
+        : uri.contains(task.destination());
   }
 
   synchronized void observeWrite(StorageWrite write) {

@@ -1,5 +1,7 @@
 package io.tidemark.testkit.chaos;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
@@ -18,25 +20,42 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends task commands and records their acknowledgements. */
 public record TaskCommandWorkload(
-    TaskAdminClient admin, String storageUrl, Optional<Path> keysetFile, Recorder recorder) {
+    TaskAdminClient admin,
+    String storageUrl,
+    int destinationCount,
+    Optional<Path> keysetFile,
+    Recorder recorder) {
   private static final Logger logger = LoggerFactory.getLogger(TaskCommandWorkload.class);
 
   /** Outlasts any round of faults, so that every command has a definite outcome. */
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(4);
 
-  public Task startTask(
+  /** Begins the name of the directory of each destination after the first. */
+  static final String DESTINATION_PREFIX = "destination-";
+
+  /** Returns the task's destinations. */
+  public List<Task> startTask(
       String name,
       List<Bounds> ranges,
       @Nullable Duration retention,
       UnaryOperator<TaskOptions> customizer) {
     TaskOptions options =
         TaskOptions.of(new TaskName(name), storageUrl).withRanges(Bounds.toKeyRanges(ranges));
+    List<String> directories =
+        IntStream.rangeClosed(1, destinationCount)
+            .mapToObj(number -> number == 1 ? "" : DESTINATION_PREFIX + number)
+            .toList();
+    for (String directory : Iterables.skip(directories, 1)) {
+      options = options.addDestination(storageUrl + "/" + directory);
+    }
     if (retention != null) {
       options = options.withRetention(retention);
     }
@@ -45,11 +64,29 @@ public record TaskCommandWorkload(
         admin.startTask(
             customizer.apply(keysetFile.map(options::withEncryptionKeyset).orElse(options)),
             COMMAND_TIMEOUT);
-    var task =
-        new Task(name, reference.getIncarnation(), reference.getStartTs(), ranges, retention);
-    recorder.recordLifecycleEvent(
-        new LifecycleEvent(Action.START, task, invokedNanos, System.nanoTime()));
-    return task;
+    List<Task> destinations =
+        Streams.zip(
+                Stream.concat(Stream.of(reference), reference.getOtherDestinationsList().stream()),
+                directories.stream(),
+                (started, directory) ->
+                    new Task(
+                        name,
+                        started.getIncarnation(),
+                        started.getStartTs(),
+                        ranges,
+                        retention,
+                        directory))
+            .toList();
+    recordAcknowledgement(Action.START, destinations, invokedNanos);
+    return destinations;
+  }
+
+  private void recordAcknowledgement(Action action, List<Task> destinations, long invokedNanos) {
+    long acknowledgedNanos = System.nanoTime();
+    destinations.forEach(
+        task ->
+            recorder.recordLifecycleEvent(
+                new LifecycleEvent(action, task, invokedNanos, acknowledgedNanos)));
   }
 
   /** Starts, pauses, resumes and removes one name, with varying ranges and start times. */
@@ -66,7 +103,7 @@ public record TaskCommandWorkload(
           Math.max(
               minStartTs,
               Timestamps.fromInstant(Instant.now().minusMillis(random.nextInt(10_000))));
-      Task task;
+      List<Task> task;
       try {
         task =
             startTask(
@@ -91,11 +128,10 @@ public record TaskCommandWorkload(
     }
   }
 
-  private void changeTask(Action action, Task task, Runnable command) {
+  private void changeTask(Action action, List<Task> destinations, Runnable command) {
     long invokedNanos = System.nanoTime();
     command.run();
-    recorder.recordLifecycleEvent(
-        new LifecycleEvent(action, task, invokedNanos, System.nanoTime()));
+    recordAcknowledgement(action, destinations, invokedNanos);
   }
 
   private static void sleepRandomly(Random random) throws InterruptedException {

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Checks a complete recording of a run that began with an empty store. */
@@ -68,11 +69,11 @@ public final class HistoryChecker {
   }
 
   /**
-   * Checks every transaction and every publish. For each incarnation it also exports {@code
-   * finalStore}, and the bucket as it stood at {@code sampleCount} random publishes.
+   * Checks every transaction and every publish. For each incarnation it also exports its final
+   * storage, and the bucket as it stood at {@code sampleCount} random publishes.
    */
-  public void checkRecording(ObjectStore finalStore, int sampleCount, Random random)
-      throws IOException {
+  public void checkRecording(
+      Function<Task, ObjectStore> storeOpener, int sampleCount, Random random) throws IOException {
     var transactionChecker = new TransactionChecker(committed, model, findings);
     transactionChecker.checkTransactions();
     transactionChecker.checkSnapshotReads(
@@ -94,7 +95,9 @@ public final class HistoryChecker {
       List<CheckpointWrite> publishes =
           writes.stream().filter(write -> write.checkpointTs() > 0).toList();
       if (!publishes.isEmpty()) {
-        stateChecker.checkBackup(finalStore, task, random);
+        try (ObjectStore finalStore = storeOpener.apply(task)) {
+          stateChecker.checkBackup(finalStore, task, random);
+        }
         checkCopies(task, random);
         for (int index : random.ints(sampleCount, 0, publishes.size()).distinct().toArray()) {
           checkPastBucket(
@@ -204,7 +207,8 @@ public final class HistoryChecker {
         Files.createLink(object, recording.getBodyFile(event));
       }
     }
-    try (ObjectStore store = ObjectStores.open("file://" + bucket.toAbsolutePath())) {
+    try (ObjectStore store =
+        ObjectStores.open(task.toStorageUrl("file://" + bucket.toAbsolutePath()))) {
       stateChecker.checkBackup(store, task, random);
     }
     MoreFiles.deleteRecursively(bucket, ALLOW_INSECURE);

@@ -18,12 +18,20 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Injects one fault into a cluster. */
-public record FaultInjector(FaultCluster faultCluster, Fault fault) {
+/**
+ * Injects one fault into a cluster. A storage fault acts only on the requests in {@code
+ * storageScope}.
+ */
+public record FaultInjector(
+    FaultCluster faultCluster, Fault fault, Predicate<StorageRequest> storageScope) {
   /** A placement server whose clock is ahead makes its successor wait for that long. */
   private static final int MAX_PLACEMENT_SKEW_SECONDS = 10;
 
   private static final int MAX_SKEW_SECONDS = 600;
+
+  public FaultInjector(FaultCluster faultCluster, Fault fault) {
+    this(faultCluster, fault, _ -> true);
+  }
 
   /** Injects the fault, waits for its duration and removes it. */
   public void injectFault() throws IOException, InterruptedException {
@@ -208,7 +216,8 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
   private void failRequests(
       Predicate<StorageRequest> filter, Function<StorageRequest, StorageFault> chooser)
       throws InterruptedException {
-    StorageRule rule = request -> Optional.of(request).filter(filter).map(chooser);
+    StorageRule rule =
+        request -> Optional.of(request).filter(storageScope.and(filter)).map(chooser);
     faultCluster.storage().addRule(rule);
     Thread.sleep(fault.duration());
     faultCluster.storage().removeRule(rule);

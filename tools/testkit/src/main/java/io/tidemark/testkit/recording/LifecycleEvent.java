@@ -24,16 +24,25 @@ public record LifecycleEvent(Action action, Task task, long invokedNanos, long a
     }
   }
 
-  /** One incarnation, as the operator who started it knows it. */
+  /**
+   * One incarnation, as the operator who started it knows it.
+   *
+   * @param destination the directory of its storage below that of the run; empty for a task's first
+   */
   public record Task(
       String name,
       String incarnation,
       long startTs,
       List<Bounds> ranges,
-      @Nullable Duration retention) {
+      @Nullable Duration retention,
+      String destination) {
     /** Returns the prefix of the incarnation's objects. */
     public String toDirectory() {
-      return name + "/" + incarnation + "/";
+      return (destination.isEmpty() ? "" : destination + "/") + name + "/" + incarnation + "/";
+    }
+
+    public String toStorageUrl(String rootUrl) {
+      return destination.isEmpty() ? rootUrl : rootUrl + "/" + destination;
     }
 
     public KeyRanges toKeyRanges() {

@@ -25,7 +25,7 @@ class DurabilityCheckerTest {
   private final Findings findings = new Findings();
   private final DurabilityChecker checker =
       new DurabilityChecker(
-          new Task("main", "first", 1, List.of(new Bounds("", "")), Duration.ZERO),
+          new Task("main", "first", 1, List.of(new Bounds("", "")), Duration.ZERO, ""),
           model,
           findings);
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PublishCheckerTest {
-  private static final Task TASK = new Task("main", "first", 100, List.of(), null);
+  private static final Task TASK = new Task("main", "first", 100, List.of(), null, "");
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
