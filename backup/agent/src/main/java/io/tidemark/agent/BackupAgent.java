@@ -9,7 +9,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
-import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.BindableService;
 import io.grpc.Deadline;
 import io.tidemark.agent.upload.RelayPeers;
@@ -60,7 +59,7 @@ public final class BackupAgent implements AutoCloseable {
 
   private final AgentEnvironment environment;
   private final Supplier<RegistryState> cachedRegistry;
-  private final RateLimiter snapshotByteLimiter;
+  private final SnapshotScanner snapshotScanner;
   private final ForwardedTasks forwardedTasks = new ForwardedTasks();
 
   /** Changed only while holding this object's monitor, which also guards {@code closed}. */
@@ -73,8 +72,11 @@ public final class BackupAgent implements AutoCloseable {
   BackupAgent(AgentEnvironment environment, Supplier<RegistryState> cachedRegistry) {
     this.environment = environment;
     this.cachedRegistry = cachedRegistry;
-    snapshotByteLimiter =
-        RateLimiter.create((double) environment.config().snapshotBytesPerSecond());
+    snapshotScanner =
+        new SnapshotScanner(
+            environment.snapshotSource(),
+            environment.config().snapshotBytesPerSecond(),
+            Math.min(environment.maxObjectBytes(), environment.totalObjectBytes() / 2));
     environment
         .feed()
         .addLeadershipListener(
@@ -161,6 +163,7 @@ public final class BackupAgent implements AutoCloseable {
     }
     List<TaskRecord> liveTasks = forwardedTasks.listLiveTasks(cachedRegistry.get());
     liveTaskCount = liveTasks.size();
+    snapshotScanner.updateTasks(Lists.transform(liveTasks, TaskRecord::spec));
     for (TaskRecord task : liveTasks) {
       TaskAgent agent = agents.get(task.getIncarnation());
       if (agent != null && !agent.canRunTask(task)) {
@@ -187,10 +190,7 @@ public final class BackupAgent implements AutoCloseable {
   private TaskAgent startTask(TaskRecord task) {
     logger.info("Starting task {}, incarnation {}", task.getName(), task.getIncarnation());
     return new TaskAgent(
-        environment,
-        task,
-        snapshotByteLimiter,
-        new TaskBufferShare(environment, () -> liveTaskCount));
+        environment, task, snapshotScanner, new TaskBufferShare(environment, () -> liveTaskCount));
   }
 
   /** A task has stalled only if all its destinations have, so one's fault moves no group. */

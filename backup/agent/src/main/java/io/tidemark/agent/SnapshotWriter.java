@@ -1,12 +1,8 @@
 package io.tidemark.agent;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.RateLimiter;
-import io.tidemark.agent.check.FeedChecker;
 import io.tidemark.agent.check.FeedViolationFlag;
-import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.upload.Uploader;
-import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -38,26 +34,23 @@ final class SnapshotWriter {
   /** Bounds the heap that one task's snapshot uses. Further scans wait. */
   private static final int MAX_PARALLEL_SCANS = 2;
 
-  private final AgentEnvironment environment;
   private final TaskSpec spec;
   private final Uploader uploader;
   private final FeedViolationFlag violationLatch;
-  private final RateLimiter byteLimiter;
+  private final SnapshotScanner scanner;
   private final TaskBufferShare bufferShare;
   private final Semaphore scanPermits = new Semaphore(MAX_PARALLEL_SCANS);
 
   SnapshotWriter(
-      AgentEnvironment environment,
       TaskSpec spec,
       Uploader uploader,
       FeedViolationFlag violationLatch,
-      RateLimiter byteLimiter,
+      SnapshotScanner scanner,
       TaskBufferShare bufferShare) {
-    this.environment = environment;
     this.spec = spec;
     this.uploader = uploader;
     this.violationLatch = violationLatch;
-    this.byteLimiter = byteLimiter;
+    this.scanner = scanner;
     this.bufferShare = bufferShare;
   }
 
@@ -157,19 +150,8 @@ final class SnapshotWriter {
     if (remaining.isEmpty()) {
       return new SnapshotPage(remaining, List.of());
     }
-    SnapshotPage page =
-        environment
-            .snapshotSource()
-            .scanSnapshot(
-                group,
-                remaining,
-                spec.startTs(),
-                Math.min(PAGE_BYTES, bufferShare.getObjectBytes()));
-    FeedChecker.checkSnapshotPage(group, page, remaining, spec.startTs());
-    int logicalBytes = page.changes().stream().mapToInt(Change::getLogicalBytes).sum();
-    AgentCounters.SNAPSHOT_BYTES.inc(logicalBytes);
-    byteLimiter.acquire(Math.max(1, logicalBytes));
-    return page;
+    return scanner.scanPage(
+        spec, group, remaining, Math.min(PAGE_BYTES, bufferShare.getObjectBytes()));
   }
 
   private SnapshotRangesResponse uploadFile(

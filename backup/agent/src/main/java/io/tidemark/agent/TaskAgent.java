@@ -2,7 +2,6 @@ package io.tidemark.agent;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.tidemark.agent.check.FeedViolationFlag;
 import io.tidemark.agent.flush.FlushLoop;
@@ -45,7 +44,7 @@ final class TaskAgent implements AutoCloseable {
   TaskAgent(
       AgentEnvironment environment,
       TaskRecord initialTask,
-      RateLimiter snapshotByteLimiter,
+      SnapshotScanner snapshotScanner,
       TaskBufferShare bufferShare) {
     task = new AtomicReference<>(initialTask);
     TaskSpec spec = initialTask.spec();
@@ -63,8 +62,7 @@ final class TaskAgent implements AutoCloseable {
         new FeedViolationFlag(
             reason -> environment.taskFailer().accept(spec.incarnation(), reason));
     snapshotWriter =
-        new SnapshotWriter(
-            environment, spec, uploader, violationLatch, snapshotByteLimiter, bufferShare);
+        new SnapshotWriter(spec, uploader, violationLatch, snapshotScanner, bufferShare);
     var settings =
         new FlushRun.Settings(
             spec.incarnation(),
