@@ -196,7 +196,12 @@ public final class CompactorServer implements ElectionListener {
     do {
       backups = maintainBackups(MaintenanceStep.LOG);
       RegistryState state = registry.getCachedState();
-      CompactorMetrics.removeTasks(task -> state.findTask(task).isEmpty());
+      CompactorMetrics.removeTasks(
+          incarnation ->
+              state
+                  .findTask(incarnation)
+                  .filter(task -> task.intent() != TaskIntent.REMOVE)
+                  .isEmpty());
     } while (backups.stream().anyMatch(schedule::isCompactionDue));
   }
 

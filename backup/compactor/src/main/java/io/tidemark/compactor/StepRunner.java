@@ -23,7 +23,8 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * Runs one task's step at a time for each caller, and stops waiting for it if the task's mount
- * hangs. A step may take hours, so only a separate small read can show that. Thread-safe.
+ * hangs. A step may take hours, so only a separate small read can show that. A storage that has
+ * timed out is skipped until it answers, so that it delays no other. Thread-safe.
  */
 final class StepRunner {
   private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(5);
@@ -32,6 +33,9 @@ final class StepRunner {
 
   /** A file call ignores interrupts. Its task is skipped until it returns. */
   private final Map<IncarnationId, Future<?>> probes = new ConcurrentHashMap<>();
+
+  /** The latest background read for each incarnation whose storage has been unavailable. */
+  private final Map<IncarnationId, Future<?>> outageProbes = new ConcurrentHashMap<>();
 
   /** {@code probeTimeout} is also the interval between probes. */
   StepRunner(Duration probeTimeout) {
@@ -50,6 +54,7 @@ final class StepRunner {
       throw createTimeoutFailure(spec);
     }
     probes.values().removeIf(Future::isDone);
+    checkNoOutage(spec);
     var result = new FutureTask<>(step);
     // A blocked call of a virtual thread would occupy a carrier that other tasks need.
     Thread thread = startThread("maintain-" + spec.name(), result);
@@ -62,6 +67,9 @@ final class StepRunner {
           throw createTimeoutFailure(spec);
         }
       }
+      if (isUnavailable(result)) {
+        outageProbes.computeIfAbsent(spec.incarnation(), _ -> startOutageProbe(spec));
+      }
       return Futures.awaitResult(result);
     } catch (InterruptedException e) {
       result.cancel(/* mayInterruptIfRunning= */ true);
@@ -71,6 +79,29 @@ final class StepRunner {
     } finally {
       result.cancel(/* mayInterruptIfRunning= */ true);
     }
+  }
+
+  private void checkNoOutage(TaskSpec spec) {
+    Future<?> pending =
+        outageProbes.computeIfPresent(
+            spec.incarnation(),
+            (_, probe) ->
+                isUnavailable(probe) ? startOutageProbe(spec) : probe.isDone() ? null : probe);
+    if (pending != null) {
+      throw new UnavailableException(
+          "storage %s has not answered since a step timed out".formatted(spec.storageUrl()));
+    }
+  }
+
+  private static boolean isUnavailable(Future<?> result) {
+    return result.state() == Future.State.FAILED
+        && result.exceptionNow() instanceof UnavailableException;
+  }
+
+  private static Future<?> startOutageProbe(TaskSpec spec) {
+    var probe = new FutureTask<Void>(() -> readCheckpointObject(spec), null);
+    var _ = startThread("probe-" + spec.name(), probe);
+    return probe;
   }
 
   private static Thread startThread(String name, Runnable body) {
@@ -93,10 +124,14 @@ final class StepRunner {
   private static void probeFiles(TaskSpec spec) {
     var _ = Encryption.load(spec.findKeysetFile().orElse(null));
     if (StorageUrl.parse(spec.storageUrl()) instanceof StorageUrl.Directory) {
-      try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
-        var _ =
-            store.getObject(new BackupLayout(spec.name(), spec.incarnation()).getCheckpointName());
-      }
+      readCheckpointObject(spec);
+    }
+  }
+
+  private static void readCheckpointObject(TaskSpec spec) {
+    try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
+      var _ =
+          store.getObject(new BackupLayout(spec.name(), spec.incarnation()).getCheckpointName());
     }
   }
 

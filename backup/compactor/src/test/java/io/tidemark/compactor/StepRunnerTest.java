@@ -52,6 +52,35 @@ class StepRunnerTest {
   }
 
   @Test
+  void storageThatHasTimedOutIsSkippedUntilItAnswers() throws Exception {
+    var runner = new StepRunner(Duration.ofMinutes(1));
+    TaskSpec hung = createSpec("hung");
+    Path fifo =
+        directory.resolve(new BackupLayout(hung.name(), hung.incarnation()).getCheckpointName());
+    Files.createDirectories(fifo.getParent());
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+
+    assertThatThrownBy(
+            () ->
+                runner.runStep(
+                    hung,
+                    () -> {
+                      throw new UnavailableException("timeout");
+                    }))
+        .hasMessage("timeout");
+    assertThatThrownBy(() -> runner.runStep(hung, () -> "started"))
+        .hasMessageContaining("has not answered since");
+
+    try (var _ = FileChannel.open(fifo, READ, WRITE)) {
+      Files.delete(fifo);
+    }
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(UnavailableException.class)
+        .until(() -> runner.runStep(hung, () -> true));
+  }
+
+  @Test
   void stepOutlastsTheProbeTimeoutWhileItsStorageAnswers() {
     boolean result =
         new StepRunner(Duration.ofSeconds(2))

@@ -25,6 +25,7 @@ import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.status.TaskLookup;
+import io.tidemark.registry.task.GapRecords;
 import io.tidemark.registry.task.RegistryState;
 import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskRecord;
@@ -82,6 +83,12 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
                 () ->
                     new InvalidInputException(
                         "task '%s' has been removed".formatted(request.getTask().getName())));
+    var gaps = new GapRecords(context.metadata());
+    if (gaps.hasRestartsEnabled(template)) {
+      gaps.enableRestarts(
+          template.createDestination(
+              incarnation, request.getDestination().getStorageUrl(), template.startTs()));
+    }
     return registerDestinations(
         registry,
         context.sourceStore().chooseStartTimestamp(),

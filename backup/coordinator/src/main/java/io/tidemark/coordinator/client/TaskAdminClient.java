@@ -113,9 +113,16 @@ public final class TaskAdminClient implements AutoCloseable {
     if (observed.hasRegistryVersion()) {
       request.setObservedRegistryVersion(observed.getRegistryVersion());
     }
-    return retryUntil(
-        deadline,
-        () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).startTask(request.build()));
+    TaskReference task =
+        retryUntil(
+            deadline,
+            () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).startTask(request.build()));
+    if (task.getOtherDestinationsCount() < request.getOtherDestinationsCount()) {
+      throw new TidemarkException(
+          "task '%s' runs with only %d of its destinations, which happens with a coordinator of release 0.6.0; finish the upgrade, and then run 'tidemark task update --add-storage'"
+              .formatted(task.getName(), task.getOtherDestinationsCount() + 1));
+    }
+    return task;
   }
 
   private CheckCoordinatorResponse checkCoordinator(Deadline deadline) {
