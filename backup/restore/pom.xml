@@ -41,7 +41,7 @@
 
   <build>
     <plugins>
-      <!-- Shares TestBackup with the compactor. Maven resolves this JAR even when it skips tests. -->
+      <!-- Shares TestBackup and TestStandby with the compactor. Maven resolves this JAR even when it skips tests. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
@@ -51,7 +51,7 @@
             </goals>
             <configuration>
               <skip>false</skip>
-              <includes>**/TestBackup*</includes>
+              <includes>**/TestBackup*,**/TestStandby*</includes>
             </configuration>
           </execution>
         </executions>
