@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures a standby under `workload ledger`, with two new local clusters of three nodes. See docs/performance.md.
+"""Measures a standby under `workload ledger`, with two new local clusters. See docs/performance.md.
 
 Prints one JSON object for each step: following, the catch-up after a pause, a switchover, a rewind, and a promotion
 after the loss of the source. Fails if a promoted cluster does not have the checksum of its source.
@@ -37,8 +37,7 @@ def print_figures(**figures: float) -> None:
 
 class Site(LocalCluster):
     def start_servers(self, *arguments: object) -> None:
-        self.run_command("cluster", "up", "--directory", self.directory, "--nodes=3", "--coordinators=1",
-                         "--regions=300", *arguments)
+        self.run_command("cluster", "up", "--directory", self.directory, "--coordinators=1", *arguments)
         self.status = self.run_command("cluster", "status", "--directory", self.directory)
         self.cluster_option = f"--cluster={self.status['config_path']}"
         self.node_pids = [node["pid"] for node in self.list_processes("node")]
@@ -156,10 +155,11 @@ def measure_failback(old_source: Site, successor: Site, backup_options: list[str
 
 
 def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
-    with start_site(options, directory / "source", "--base-port", options.base_port) as source:
+    with start_site(options, directory / "source", "--base-port", options.base_port, "--nodes=3",
+                    "--regions=300") as source:
         os.environ.update(source.status["environment"])
         with start_site(options, directory / "standby", "--base-port", options.base_port + 200,
-                        "--no-object-store") as standby:
+                        "--nodes", options.nodes, "--regions", options.regions, "--no-object-store") as standby:
             storage_options = ["--storage", source.status["storage_url"]]
             backup_options = [*storage_options, "--task", "main"]
             source.run_command("task", "start", "main", *storage_options, source.cluster_option)
@@ -179,6 +179,8 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--executable", default="bin/tidemark")
     parser.add_argument("--base-port", type=int, default=19500)
+    parser.add_argument("--nodes", type=int, default=3, help="of the standby")
+    parser.add_argument("--regions", type=int, default=300, help="of the standby")
     parser.add_argument("--rate", type=int, default=10_000, help="writes a second")
     parser.add_argument("--seconds", type=int, default=60, help="duration of the lag samples, and of the pause")
     return parser.parse_args()

@@ -13,7 +13,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.Change;
+import io.tidemark.api.FingerprintedRanges;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.proto.ChangeMessage;
@@ -129,6 +131,43 @@ class StandbyTest extends GroupTestBase {
     assertThat(Stream.of(20, 30, 31).map(readTs -> other.readValue("a", readTs)))
         .containsExactly("1", "2", "RESTORING");
     other.assertError(createPrewrite(30, "a", "a=3"), KvError.Code.RESTORING);
+  }
+
+  @Test
+  void fingerprintStandsOnlyForTheRegionsThatTheSenderKnew() throws IOException {
+    TestGroup sparse = openGroup(3, createRange("a", "c"), createRange("e", "g"));
+    TestGroup unseeded = openGroup(4, createRange("c", "e"));
+    KeyRanges held = KeyRanges.of(createRange("a", "c"), createRange("e", "g"));
+    sparse.applyCommands(
+        Command.newBuilder()
+            .setRoleStep(
+                RoleStep.newBuilder()
+                    .setRole(createRole(Phase.STANDBY).setIsRewind(true))
+                    .addAllRanges(held.toMessages())
+                    .setFinishRewind(true))
+            .build());
+
+    sparse.assertRejection(
+        addFingerprint(createWrite(11, 20), held), Rejection.Reason.INVALID_ARGUMENT);
+    sparse.assertRejection(
+        addFingerprint(createWrite(10, 20, "d=1@12"), held), Rejection.Reason.INVALID_ARGUMENT);
+    sparse.applyCommands(addFingerprint(createWrite(10, 20, "a=1@12", "f=1@13"), held));
+    unseeded.moveRegion("d", sparse, 900);
+
+    assertThat(Stream.of("a", "d", "f").map(key -> sparse.readValue(key, 20)))
+        .containsExactly("1", "RESTORING", "1");
+    sparse.assertRejection(addFingerprint(createWrite(20, 30), held), Rejection.Reason.WRONG_GROUP);
+    sparse.assertRejection(
+        addFingerprint(createWrite(20, 30), KeyRanges.of(held.getSpan())),
+        Rejection.Reason.INVALID_ARGUMENT);
+  }
+
+  private static Command addFingerprint(Command command, KeyRanges held) {
+    Command.Builder builder = command.toBuilder();
+    builder
+        .getRoleStepBuilder()
+        .setHeldFingerprint(new FingerprintedRanges(held).computeFingerprint(KeyRanges.ALL));
+    return builder.build();
   }
 
   @Test

@@ -24,7 +24,7 @@ class ClusterStandbyStoreTest {
 
   @BeforeAll
   static void initializeCluster() {
-    cluster.initializeCluster("h", "p");
+    cluster.initializeCluster("d", "h", "l", "p", "t");
   }
 
   @Test

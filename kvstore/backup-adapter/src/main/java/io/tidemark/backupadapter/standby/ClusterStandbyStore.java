@@ -1,12 +1,10 @@
 package io.tidemark.backupadapter.standby;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
-import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
@@ -27,7 +25,6 @@ import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -94,45 +91,35 @@ public final class ClusterStandbyStore implements StandbyStore {
   }
 
   private List<RoleProgress> inspectRanges(KeyRanges ranges) {
-    return caller.runSteps(ranges, _ -> List.of(RoleStep.newBuilder().setInspect(true).build()));
+    return caller.runStep(ranges, RoleStep.newBuilder().setInspect(true).build());
   }
 
   @Override
   public void writeChanges(Standby standby, Batch batch) {
     RangeRole role = createUpdate(standby, batch.afterTs()).build();
-    List<Key> keys = Lists.transform(batch.changes(), Change::key);
+
     caller.runSteps(
         batch.ranges(),
-        ranges -> {
+        batch.changes(),
+        changes -> {
           List<RoleStep> steps = new ArrayList<>();
           var write =
               StandbyWrite.newBuilder().setAfterTs(batch.afterTs()).setUntilTs(batch.afterTs());
           int byteCount = 0;
-          for (KeyRange range : ranges) {
-            for (Change change :
-                batch
-                    .changes()
-                    .subList(findIndex(keys, range.startKey()), findIndex(keys, range.endKey()))) {
-              if (byteCount >= MAX_ENTRY_BYTES) {
-                steps.add(RoleStep.newBuilder().setRole(role).setWrite(write).build());
-                write.clearChanges();
-                byteCount = 0;
-              }
-              ChangeMessage message = change.toMessage();
-              write.addChanges(message);
-              byteCount += message.getSerializedSize();
+          for (Change change : changes) {
+            if (byteCount >= MAX_ENTRY_BYTES) {
+              steps.add(RoleStep.newBuilder().setRole(role).setWrite(write).build());
+              write.clearChanges();
+              byteCount = 0;
             }
+            ChangeMessage message = change.toMessage();
+            write.addChanges(message);
+            byteCount += message.getSerializedSize();
           }
           write.setUntilTs(batch.untilTs());
           steps.add(RoleStep.newBuilder().setRole(role).setWrite(write).build());
           return steps;
         });
-  }
-
-  /** Returns the index of the first of the sorted {@code keys} that is at least {@code bound}. */
-  private static int findIndex(List<Key> keys, Key bound) {
-    return -Collections.binarySearch(keys, bound, (key, _) -> key.compareTo(bound) < 0 ? -1 : 1)
-        - 1;
   }
 
   @Override
@@ -190,9 +177,8 @@ public final class ClusterStandbyStore implements StandbyStore {
     }
     caller.broadcastRole(stopping);
     endSeed.run();
-    caller.runSteps(
-        standby.ranges(),
-        _ -> List.of(RoleStep.newBuilder().setRole(stopping).setErase(true).build()));
+    caller.runStep(
+        standby.ranges(), RoleStep.newBuilder().setRole(stopping).setErase(true).build());
     caller.broadcastRole(createRole(standby, Phase.STOPPED).setEndTs(fetchTimestamp()).build());
   }
 

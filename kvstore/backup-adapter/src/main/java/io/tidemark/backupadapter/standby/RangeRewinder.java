@@ -37,8 +37,7 @@ record RangeRewinder(TidemarkClient client, RoleCaller caller) {
   /** See {@link StandbyStore#planRewind}. */
   RewindKind planRewind(KeyRanges ranges, long timestamp) {
     List<RoleProgress> holders =
-        caller.runSteps(
-            ranges, _ -> List.of(RoleStep.newBuilder().setInspectHistory(timestamp).build()));
+        caller.runStep(ranges, RoleStep.newBuilder().setInspectHistory(timestamp).build());
     if (holders.stream().anyMatch(RoleProgress::getIsRestored)) {
       return RewindKind.RESEED;
     }

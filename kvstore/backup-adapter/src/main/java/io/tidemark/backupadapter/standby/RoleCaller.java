@@ -5,16 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeMap;
-import com.google.common.collect.TreeRangeMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.Route;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.GroupRoleGrpc;
 import io.tidemark.api.proto.LaterWritesRequest;
@@ -24,6 +20,7 @@ import io.tidemark.api.proto.RoleProgress;
 import io.tidemark.api.proto.RoleStep;
 import io.tidemark.api.proto.RoleStepRequest;
 import io.tidemark.api.proto.RoleStepResponse;
+import io.tidemark.backupadapter.standby.HolderTable.Holder;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.routing.LeaderCaller;
 import io.tidemark.metadata.MetadataClient;
@@ -49,27 +46,28 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Sends the steps of a role to every group, or to those that hold some ranges. Thread-safe. */
 final class RoleCaller {
-  private static final int CONCURRENT_CALLS = 64;
+  private static final int CONCURRENT_CALLS = 256;
 
-  private final TidemarkClient client;
   private final LeaderCaller caller;
   private final Document<GroupTable> groupTable;
   private final Duration timeout;
   private final Supplier<GroupId> decidingGroup = Suppliers.memoize(() -> listGroups().getFirst());
 
-  /** The last known group of each range. A group that refuses its ranges loses its entries. */
-  private final RangeMap<Key, GroupId> routes = TreeRangeMap.create();
+  private final HolderTable holders;
 
   RoleCaller(
       TidemarkClient client, ClusterConfig config, MetadataClient metadata, ChannelPool channels) {
-    this.client = client;
+
     caller = new LeaderCaller(client.getRouteCache(), channels);
     groupTable = StoreMetadata.of(metadata).getGroupTable();
     timeout = config.client().operationTimeout();
+    holders =
+        new HolderTable(ranges -> client.getRouteCache().locateRanges(ranges, createDeadline()));
   }
 
   Deadline createDeadline() {
@@ -148,23 +146,48 @@ final class RoleCaller {
   }
 
   /**
-   * Runs steps until each key of {@code ranges} has had all of them in one group that held it.
-   *
-   * @param createSteps returns the steps for the ranges of one group, which run in order
-   * @return the progress after the last step of each group
+   * Runs {@code step} until each key of {@code ranges} has had it in one group that held it, and
+   * returns the progress of each group.
    */
   @CanIgnoreReturnValue
-  List<RoleProgress> runSteps(KeyRanges ranges, Function<KeyRanges, List<RoleStep>> createSteps) {
+  List<RoleProgress> runStep(KeyRanges ranges, RoleStep step) {
+    return runSteps(ranges, List.of(), _ -> List.of(step));
+  }
+
+  /**
+   * As {@link #runStep}, with the progress after the last step.
+   *
+   * @param createSteps returns the steps for one group's part of {@code changes}, which run in
+   *     order
+   */
+  @CanIgnoreReturnValue
+  List<RoleProgress> runSteps(
+      KeyRanges ranges, List<Change> changes, Function<List<Change>, List<RoleStep>> createSteps) {
     Queue<RoleProgress> results = new ConcurrentLinkedQueue<>();
-    callHolders(
+    visitHolders(
         ranges,
-        (group, heldRanges) -> {
+        changes,
+        holder -> {
+          List<RoleStep> steps = createSteps.apply(holder.changes());
+          // The bounds of a retry are as many as the regions, so a fingerprint would save nothing.
           Optional<RoleProgress> progress =
-              tryRunSteps(group, heldRanges, createSteps.apply(heldRanges));
+              (holder.bounds().equals(ranges)
+                      ? tryRunStepsByFingerprint(holder, steps)
+                      : Optional.<RoleProgress>empty())
+                  .or(() -> tryRunSteps(holder.group(), holder.listRanges(), steps));
           progress.ifPresent(results::add);
           return progress.isPresent();
         });
     return List.copyOf(results);
+  }
+
+  /** Returns empty if the group has gained or lost a part of the bounds. */
+  private Optional<RoleProgress> tryRunStepsByFingerprint(Holder holder, List<RoleStep> steps) {
+    long fingerprint = holder.allRanges().computeFingerprint(holder.bounds());
+    return tryRunSteps(
+        holder.group(),
+        holder.bounds(),
+        Lists.transform(steps, step -> step.toBuilder().setHeldFingerprint(fingerprint).build()));
   }
 
   /**
@@ -172,22 +195,26 @@ final class RoleCaller {
    * true.
    */
   void callHolders(KeyRanges ranges, BiPredicate<GroupId, KeyRanges> call) {
+    visitHolders(ranges, List.of(), holder -> call.test(holder.group(), holder.listRanges()));
+  }
+
+  private void visitHolders(KeyRanges ranges, List<Change> changes, Predicate<Holder> call) {
     RetryLoop backoff = null;
     for (KeyRanges remaining = ranges; ; ) {
       Queue<KeyRange> refusedRanges = new ConcurrentLinkedQueue<>();
       ConcurrentCalls.runAll(
-          locateRanges(remaining).entrySet(),
+          holders.listHolders(remaining, changes),
           CONCURRENT_CALLS,
-          entry -> {
-            if (!call.test(entry.getKey(), new KeyRanges(entry.getValue()))) {
-              refusedRanges.addAll(entry.getValue());
+          holder -> {
+            if (!call.test(holder)) {
+              refusedRanges.addAll(holder.listRanges().ranges());
             }
           });
       if (refusedRanges.isEmpty()) {
         return;
       }
       remaining = new KeyRanges(List.copyOf(refusedRanges));
-      forgetRoutes(remaining);
+      holders.forgetRanges(remaining);
       backoff = requireNonNullElse(backoff, RetryPolicy.ROUTING.startLoop(createDeadline()));
       backoff.awaitRetry("no group holds range " + remaining.ranges().getFirst());
     }
@@ -228,32 +255,5 @@ final class RoleCaller {
                 RoleStepResponse::getRedirect)
             .response();
     return response.hasRedirect() ? Optional.empty() : Optional.of(response.getProgress());
-  }
-
-  private synchronized Map<GroupId, List<KeyRange>> locateRanges(KeyRanges ranges) {
-    List<Route> located = new ArrayList<>();
-    for (KeyRange range : ranges) {
-      routes
-          .subRangeMap(toInterval(range))
-          .asMapOfRanges()
-          .forEach(
-              (part, group) ->
-                  located.add(
-                      new Route(new KeyRange(part.lowerEndpoint(), part.upperEndpoint()), group)));
-    }
-    KeyRanges unknown = ranges.subtract(new KeyRanges(Lists.transform(located, Route::range)));
-    for (Route route : client.getRouteCache().locateRanges(unknown, createDeadline())) {
-      routes.putCoalescing(toInterval(route.range()), route.group());
-      located.add(route);
-    }
-    return Route.groupRanges(located);
-  }
-
-  private synchronized void forgetRoutes(KeyRanges ranges) {
-    ranges.forEach(range -> routes.remove(toInterval(range)));
-  }
-
-  private static Range<Key> toInterval(KeyRange range) {
-    return Range.closedOpen(range.startKey(), range.endKey());
   }
 }

@@ -16,12 +16,14 @@ import io.tidemark.api.proto.RollbackStep;
 import io.tidemark.api.proto.StandbyWrite;
 import io.tidemark.api.proto.UndoKeys;
 import io.tidemark.engine.changelog.Changelog;
+import io.tidemark.engine.error.CommandRejectedException;
 import io.tidemark.engine.maintenance.SplitKeyFinder;
 import io.tidemark.engine.move.OutgoingMoves;
 import io.tidemark.engine.mvcc.GroupTimestamps;
 import io.tidemark.engine.mvcc.VersionStore;
 import io.tidemark.engine.proto.BeginRestore;
 import io.tidemark.engine.proto.EndRestore;
+import io.tidemark.engine.proto.Rejection;
 import io.tidemark.engine.proto.RepairRegions;
 import io.tidemark.engine.region.AccessChecker;
 import io.tidemark.engine.region.RangeRoles;
@@ -76,8 +78,8 @@ public final class StandbyWriter {
   }
 
   public RoleProgress runStep(RoleStep step) {
-    KeyRanges ranges = KeyRanges.fromMessages(step.getRangesList());
-    ranges.forEach(regions::checkHeld);
+    KeyRanges bounds = KeyRanges.fromMessages(step.getRangesList());
+    checkHeld(step, bounds);
     roles.mergeRole(step.getRole(), timestamps.getGcTs());
     RangeRole role = roles.getRole(step.getRole().getId());
     var progress =
@@ -85,13 +87,14 @@ public final class StandbyWriter {
             .setRole(role.toBuilder().clearRanges().clearSettings())
             .setMaxCommitTs(changelog.getMaxCommitTs());
     switch (step.getActionCase()) {
-      case WRITE -> writeChanges(role, ranges, step.getWrite());
-      case ERASE -> eraseRanges(role, ranges);
-      case INSPECT -> inspectRanges(ranges, progress);
-      case INSPECT_HISTORY -> inspectHistory(ranges, step.getInspectHistory(), progress);
+      case WRITE -> writeChanges(role, bounds, step.getWrite());
+      case ERASE -> eraseRanges(role, selectHeld(bounds));
+      case INSPECT -> inspectRanges(selectHeld(bounds), progress);
+      case INSPECT_HISTORY ->
+          inspectHistory(selectHeld(bounds), step.getInspectHistory(), progress);
       case INSPECT_ENTRY -> progress.setHasEntry(lineage.containsEntry(step.getInspectEntry()));
-      case UNDO -> undoKeys(role, ranges, step.getUndo());
-      case FINISH_REWIND -> finishRewind(role, ranges);
+      case UNDO -> undoKeys(role, selectHeld(bounds), step.getUndo());
+      case FINISH_REWIND -> finishRewind(role, selectHeld(bounds));
       case ACTION_NOT_SET -> {
         if (!step.hasRole()) {
           progress.setStandbySettings(roles.getStandbyRole().getSettings());
@@ -100,6 +103,19 @@ public final class StandbyWriter {
       }
     }
     return progress.build();
+  }
+
+  private void checkHeld(RoleStep step, KeyRanges bounds) {
+    if (!step.hasHeldFingerprint()) {
+      bounds.forEach(regions::checkHeld);
+    } else if (regions.getHeldRanges().computeFingerprint(bounds) != step.getHeldFingerprint()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.WRONG_GROUP, "the group holds other parts of ranges %s", bounds);
+    }
+  }
+
+  private KeyRanges selectHeld(KeyRanges bounds) {
+    return regions.getHeldRanges().getRanges().intersect(bounds);
   }
 
   /** Rejects a restore into ranges with a role, unless it fills those of a seeding standby. */
@@ -151,21 +167,24 @@ public final class StandbyWriter {
         .forEach(range -> roles.clearWrittenTs(KeyRange.fromMessage(range)));
   }
 
-  private void writeChanges(RangeRole role, KeyRanges ranges, StandbyWrite write) {
+  /**
+   * The parts of {@code bounds} that the group does not hold get the same written time. It means
+   * nothing there, and lets one entry stand for all regions.
+   */
+  private void writeChanges(RangeRole role, KeyRanges bounds, StandbyWrite write) {
     checkPhase(role, Phase.STANDBY);
-    AccessChecker.checkTimestamp("after_ts", write.getAfterTs());
-    for (KeyRange range : ranges) {
-      long writtenTs = roles.summarizeWrittenTs(range).getMin();
-      if (writtenTs < write.getAfterTs()) {
-        throw new InvalidInputException(
-            "range %s has the standby's writes only up to %d; expected after_ts=%d"
-                .formatted(range, writtenTs, write.getAfterTs()));
-      }
+    long afterTs = write.getAfterTs();
+    AccessChecker.checkTimestamp("after_ts", afterTs);
+    boolean hasEarlierParts =
+        bounds.ranges().stream()
+            .anyMatch(range -> roles.summarizeWrittenTs(range).getMin() < afterTs);
+    if (hasEarlierParts) {
+      selectHeld(bounds).forEach(range -> checkWritten(range, afterTs));
     }
     List<Change> changes = write.getChangesList().stream().map(Change::fromMessage).toList();
     for (Change change : changes) {
       Limits.checkKeySize(change.key().size());
-      if (!ranges.contains(change.key())) {
+      if (!bounds.contains(change.key()) || !regions.holdsKey(change.key())) {
         throw new InvalidInputException("key '%s' is outside the step".formatted(change.key()));
       }
     }
@@ -176,7 +195,19 @@ public final class StandbyWriter {
         writeChange(change, movingRanges.contains(change.key()));
       }
     }
-    ranges.forEach(range -> roles.raiseWrittenTs(range, write.getUntilTs()));
+    if (hasEarlierParts) {
+      bounds.subtract(selectHeld(bounds)).forEach(gap -> roles.setWrittenTs(gap, afterTs));
+    }
+    bounds.forEach(range -> roles.raiseWrittenTs(range, write.getUntilTs()));
+  }
+
+  private void checkWritten(KeyRange range, long afterTs) {
+    long writtenTs = roles.summarizeWrittenTs(range).getMin();
+    if (writtenTs < afterTs) {
+      throw new InvalidInputException(
+          "range %s has the standby's writes only up to %d; expected after_ts=%d"
+              .formatted(range, writtenTs, afterTs));
+    }
   }
 
   /** No task reads these ranges, so the changelog only serves a move that has copied their rows. */

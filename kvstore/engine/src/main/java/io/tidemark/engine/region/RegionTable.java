@@ -1,9 +1,11 @@
 package io.tidemark.engine.region;
 
 import com.google.common.collect.Lists;
+import io.tidemark.api.FingerprintedRanges;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.RegionSet;
 import io.tidemark.engine.error.CommandRejectedException;
 import io.tidemark.engine.proto.GroupSnapshot;
@@ -22,6 +24,9 @@ public final class RegionTable {
 
   /** The same ranges as an immutable value, which watermarks share without copying. */
   private RegionSet regionSet = RegionSet.EMPTY;
+
+  /** Built when a standby first needs it after a change of {@link #regionSet}. */
+  private @Nullable FingerprintedRanges heldRanges;
 
   private boolean isInitialized;
 
@@ -50,6 +55,15 @@ public final class RegionTable {
 
   public RegionSet getRegionSet() {
     return regionSet;
+  }
+
+  public FingerprintedRanges getHeldRanges() {
+    if (heldRanges == null) {
+      heldRanges =
+          new FingerprintedRanges(
+              new KeyRanges(regionsByStartKey.values().stream().map(Region::range).toList()));
+    }
+    return heldRanges;
   }
 
   public @Nullable Region findRegion(Key key) {
@@ -95,11 +109,13 @@ public final class RegionTable {
 
   public void addRegions(List<Region> regions) {
     List<KeyRange> ranges = Lists.transform(regions, Region::range);
+    heldRanges = null;
     regionSet = regionSet.apply(new RegionSet.Difference(List.of(), ranges));
     regions.forEach(region -> regionsByStartKey.put(region.range().startKey(), region));
   }
 
   public void removeRegion(Region region) {
+    heldRanges = null;
     regionSet = regionSet.without(region.range());
     regionsByStartKey.remove(region.range().startKey());
   }
