@@ -8,10 +8,12 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.OpenLock;
+import io.tidemark.catalog.window.Succession;
 import io.tidemark.compactor.AgentWrittenBackup.Group;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.standby.TestStandby;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,35 @@ class StandbyWorkersTest extends MaintenanceFixture {
 
     assertThat(observed.readNames).isNotEmpty().doesNotContainAnyElementsOf(oldNames);
     assertFollowsToCheckpoint();
+  }
+
+  @Test
+  void pinsTheSuccessorThatItHasYetToRead() {
+    source.runWorkload(3, 2);
+    startStandby(KeyRanges.ALL, MEMORY_BYTES);
+    AgentWrittenBackup parent = source;
+    source = parent.continueBackup(parent.openBackup().getCheckpointTs());
+    var _ =
+        new Succession(store, parent.layout, source.encryption)
+            .tryRecordSuccessor(source.layout.incarnation(), "other", Optional.empty());
+    standby.renewPins(getTimestamp(3)); // The successor has published nothing.
+    source.runWorkload(12, 2);
+    compactLog();
+    Runnable truncateChild =
+        () -> {
+          var _ =
+              createMaintainer()
+                  .truncateWindow(source.openBackup(), source.openBackup().getCheckpointTs());
+        };
+
+    standby.renewPins(getTimestamp(30));
+    assertThatThrownBy(truncateChild::run).hasMessageContaining("a standby still needs");
+    assertThat(standby.canFollow(source.layout.incarnation())).isTrue();
+
+    standby.removePins();
+    truncateChild.run();
+    assertThat(source.openBackup().dependsOnParent()).isFalse();
+    assertThat(standby.canFollow(source.layout.incarnation())).isFalse();
   }
 
   /** A lock and its decision are in different objects, which different workers tend to read. */

@@ -56,7 +56,8 @@ public record KeyRanges(List<KeyRange> ranges) implements Iterable<KeyRange> {
   }
 
   public boolean overlaps(KeyRange range) {
-    return !SortedRanges.findOverlapping(ranges, range).isEmpty();
+    int index = SortedRanges.findFirstEndingAfter(ranges, range.startKey());
+    return index < ranges.size() && ranges.get(index).overlaps(range);
   }
 
   public boolean overlaps(KeyRanges other) {

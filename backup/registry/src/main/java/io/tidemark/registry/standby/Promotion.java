@@ -58,7 +58,7 @@ public record Promotion(
 
   /** In order. */
   public enum Step {
-    /** Pins the applied time without expiry. */
+    /** Renews the pin of the applied time, which shows that the backup still has what follows. */
     PIN(Mode.PLANNED, Mode.LOST_CLUSTER),
     /** Lets the standby reach the checkpoint, while the source still takes writes. */
     CATCH_UP(Mode.PLANNED),

@@ -70,16 +70,11 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
   @Override
   public boolean tryPinHistory(StandbyRecord record) {
     try {
-      getBackup().pinPermanently(record);
+      getBackup().renewPin(record, target.store().fetchTimestamp());
       return true;
     } catch (InvalidInputException _) {
       return false;
     }
-  }
-
-  @Override
-  public void unpinHistory(StandbyRecord record) {
-    StandbyBackup.tryRemovePins(record);
   }
 
   @Override
@@ -168,7 +163,7 @@ final class PromotionEffects implements PromotionRunner.Effects, AutoCloseable {
         new RecoveryPoint(parent, promotedTs, spec.ranges()),
         reservation,
         target.config().clusterId());
-    getBackup().removePins(child.child(), /* keptTs= */ promotedTs);
+
     child.createOtherChildren(reservation, target.config().clusterId());
     return child;
   }

@@ -21,10 +21,8 @@ public final class PromotionRunner {
   public interface Effects {
     StandbyRecord updateRecord(UnaryOperator<StandbyRecord> transition);
 
-    /** Pins the applied time without expiry, or returns false if the backup has given it up. */
+    /** Renews the pin of the applied time, or returns false if the backup has given it up. */
     boolean tryPinHistory(StandbyRecord record);
-
-    void unpinHistory(StandbyRecord record);
 
     /** Returns whether the standby is close enough to the checkpoint to fence the source. */
     boolean isCaughtUp(StandbyRecord record);
@@ -135,9 +133,7 @@ public final class PromotionRunner {
 
   private TidemarkException cancelPromotion(StandbyRecord record, String reason) {
     Promotion promotion = requireNonNull(record.promotion());
-    if (effects.updateRecord(stored -> stored.cancelPromotion(promotion)).promotion() == null) {
-      effects.unpinHistory(record);
-    }
+    effects.updateRecord(stored -> stored.cancelPromotion(promotion));
     return new TidemarkException("the standby is not promoted: " + reason);
   }
 }

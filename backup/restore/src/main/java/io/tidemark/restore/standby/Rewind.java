@@ -30,6 +30,7 @@ import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.WriteLosses;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,9 @@ final class Rewind {
   /** The incarnation that continues this cluster's own. {@code latest} is it, or a descendant. */
   private final Backup child;
 
+  /** From {@code latest} back to {@code child}. */
+  private final List<Backup> descendants = new ArrayList<>();
+
   Rewind(StandbyCluster cluster, Backup latest) {
     this.cluster = cluster;
     this.latest = latest;
@@ -59,6 +63,7 @@ final class Rewind {
     String clusterId = cluster.config().clusterId();
     var catalog = new BackupCatalog(latest.store());
     for (Backup backup = latest; ; ) {
+      descendants.add(backup);
       TaskDescriptor task = backup.checkpoint().task();
       ParentLink link = task.parent().filter(ParentLink::hasAllRanges).orElse(null);
       if (link == null || task.clusterId().equals(clusterId)) {
@@ -70,7 +75,10 @@ final class Rewind {
       if (catalog.readCheckpoint(parentLayout).task().clusterId().equals(clusterId)) {
         return backup;
       }
-      backup = backup.openParent();
+      backup =
+          backup.dependsOnParent()
+              ? backup.openParent()
+              : Backup.open(backup.store(), parentLayout, backup.encryption());
     }
   }
 
@@ -78,8 +86,12 @@ final class Rewind {
   StandbySpec saveChanges(
       StandbySpec requested, StandbyDriver.ChangeFile file, SortResources resources) {
     ParentLink link = child.getParentLink();
+    // Without a seed, the standby reads each of them from its start.
     boolean hasBase =
-        child.dependsOnParent() && child.getEarliestTs() <= child.checkpoint().task().startTs();
+        descendants.stream()
+            .allMatch(
+                it ->
+                    it.dependsOnParent() && it.getEarliestTs() <= it.checkpoint().task().startTs());
     if (hasBase) {
       var _ = child.openParent(); // Authenticates the link.
     }

@@ -1,11 +1,17 @@
 package io.tidemark.restore.standby;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.checkpoint.Successor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.catalog.Backup;
@@ -20,7 +26,10 @@ import io.tidemark.registry.standby.StandbySpec;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,45 +74,97 @@ record StandbyBackup(ObjectStore store, BackupLocation location, Encryption encr
     return new Succession(store, location.layout(), encryption);
   }
 
-  /** Moves the expiring pin to the applied time. */
+  /**
+   * Where the incarnation of a successor continues this one.
+   *
+   * @param hasBase false once it has given up its first times, so no standby can go on in it
+   */
+  record SuccessorBase(long baseTs, boolean hasBase) {}
+
+  /** Throws {@link StandbyBlockedException} unless the child continues {@code ranges}. */
+  SuccessorBase readSuccessorBase(IncarnationId childId, KeyRanges ranges) {
+    Backup child;
+    try {
+      child = openIncarnation(childId);
+    } catch (DamagedBackupException e) {
+      throw new StandbyBlockedException(
+          StandbyRecord.Reason.SOURCE_STALLED,
+          "incarnation %s succeeds the source, and cannot be read yet: %s"
+              .formatted(childId, e.getMessage()));
+    }
+    ParentLink link = child.getParentLink();
+    if (!link.incarnation().equals(location.layout().incarnation())
+        || !ranges.subtract(child.readTaskRanges()).isEmpty()) {
+      throw StandbyBlockedException.forMissingSeed(
+          "incarnation %s does not continue the standby's ranges".formatted(childId));
+    }
+    if (child.dependsOnParent()) {
+      var _ = child.openParent(); // Authenticates the link.
+    }
+    return new SuccessorBase(link.restoredTs(), child.dependsOnParent());
+  }
+
+  /** Moves the pin to the applied time. Only the pin of a child that exists has no expiry. */
   void renewPin(StandbyRecord record, long currentTs) {
-    setPin(record, OptionalLong.of(Timestamps.plus(currentTs, PIN_LIFETIME)));
+    setPin(openBackup(), record, currentTs);
   }
 
-  void pinPermanently(StandbyRecord record) {
-    setPin(record, OptionalLong.empty());
+  /** Pins the start of each later incarnation that the standby has yet to read. */
+  void renewSuccessorPins(StandbyRecord record, long currentTs) {
+    listSuccessors(record).forEach(successor -> setPin(successor, record, currentTs));
   }
 
-  private void setPin(StandbyRecord record, OptionalLong expiryTs) {
-    Backup backup = openBackup();
-    Pin.Builder pin =
+  private static void setPin(Backup backup, StandbyRecord record, long currentTs) {
+    Pin pin =
         Descendants.createPin(
-            record.spec().deriveChildId(),
-            Longs.max(
-                record.appliedTs(), record.spec().seedTs(), backup.checkpoint().task().startTs()))
-            .toBuilder();
-    expiryTs.ifPresent(pin::setExpiryTs);
-    BackupWrites.applyTransition(
-        backup, window -> WindowTransitions.setStandbyPin(window, pin.build()));
+                record.spec().deriveChildId(),
+                Longs.max(
+                    record.appliedTs(),
+                    record.spec().seedTs(),
+                    backup.checkpoint().task().startTs()))
+            .toBuilder()
+            .setExpiryTs(Timestamps.plus(currentTs, PIN_LIFETIME))
+            .build();
+    BackupWrites.applyTransition(backup, window -> WindowTransitions.setStandbyPin(window, pin));
   }
 
-  /** Removes the pins of {@code holder}, except a permanent one at {@code keptTs}. */
-  void removePins(IncarnationId holder, long keptTs) {
-    BackupWrites.applyTransition(
-        openBackup(),
-        window ->
-            WindowTransitions.removePins(
-                window,
-                window.getPinsList().stream()
-                    .filter(pin -> pin.getChild().equals(holder.value()))
-                    .filter(pin -> pin.hasExpiryTs() || pin.getRestoredTs() != keptTs)
-                    .toList()));
+  /** Returns the chain of successors, up to the standby's own or one that cannot be read. */
+  private List<Backup> listSuccessors(StandbyRecord record) {
+    Set<IncarnationId> visited = Sets.newHashSet(record.spec().deriveChildId());
+    List<Backup> successors = new ArrayList<>();
+    try {
+      for (Optional<Successor> next = getSuccession().readSuccessor();
+          next.isPresent() && visited.add(next.get().child()); ) {
+        Backup child = openIncarnation(next.get().child());
+        successors.add(child);
+        next = new Succession(store, child.layout(), encryption).findSuccessor(child.checkpoint());
+      }
+    } catch (DamagedBackupException _) {
+      // An incarnation that has published nothing has no window to pin.
+    }
+    return successors;
   }
 
-  /** Releases the hold of a standby that has no child. It succeeds without the storage. */
-  static void tryRemovePins(StandbyRecord record) {
+  /** Removes the standby's pins, except the permanent one of its child at {@code keptTs}. */
+  void removePins(StandbyRecord record, long keptTs) {
+    String holder = record.spec().deriveChildId().value();
+    for (Backup backup : Iterables.concat(List.of(openBackup()), listSuccessors(record))) {
+      BackupWrites.applyTransition(
+          backup,
+          window ->
+              WindowTransitions.removePins(
+                  window,
+                  window.getPinsList().stream()
+                      .filter(pin -> pin.getChild().equals(holder))
+                      .filter(pin -> pin.hasExpiryTs() || pin.getRestoredTs() != keptTs)
+                      .toList()));
+    }
+  }
+
+  /** As {@link #removePins}, but it succeeds without the storage. {@code keptTs} can be 0. */
+  static void tryRemovePins(StandbyRecord record, long keptTs) {
     try (StandbyBackup backup = open(record)) {
-      backup.removePins(record.spec().deriveChildId(), /* keptTs= */ 0);
+      backup.removePins(record, keptTs);
     } catch (TidemarkException e) {
       logger.warn("The backup keeps the standby's pin until it expires: {}", e.getMessage());
     }

@@ -2,14 +2,12 @@ package io.tidemark.restore.standby;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.metrics.Summary;
-import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Successor;
-import io.tidemark.catalog.Backup;
 import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbyRecord.Reason;
 import io.tidemark.registry.standby.StandbyRegistry;
@@ -130,35 +128,22 @@ final class StandbyFollower implements AutoCloseable {
       return checkpoint.getBaselineTs();
     }
     awaitApplication();
-    long baseTs = readBaseTs(successor.get(), checkpoint.getIncarnation());
+    StandbyBackup.SuccessorBase base = backup.readSuccessorBase(successor.get(), standby.ranges());
+    long baseTs = base.baseTs();
     if (baseTs < record.assignedTs()) {
       throw StandbyBlockedException.forMissingSeed(
           "incarnation %s continues the backup from %s, and the standby has later writes"
               .formatted(successor.get(), Timestamps.format(baseTs)));
     }
     if (reader.getResolvedTs() == baseTs) {
+      if (!base.hasBase()) {
+        throw StandbyBlockedException.forMissingSeed(
+            "incarnation %s continues the backup, and has given up the writes that follow %s"
+                .formatted(successor.get(), Timestamps.format(baseTs)));
+      }
       registry.updateRecord(standby.id(), stored -> stored.followChild(successor.get(), baseTs));
     }
     return baseTs;
-  }
-
-  private long readBaseTs(IncarnationId childId, IncarnationId parentId) {
-    Backup child;
-    try {
-      child = backup.openIncarnation(childId);
-    } catch (DamagedBackupException e) {
-      throw new StandbyBlockedException(
-          Reason.SOURCE_STALLED,
-          "incarnation %s succeeds the source, and cannot be read yet: %s"
-              .formatted(childId, e.getMessage()));
-    }
-    if (child.checkpoint().task().parent().isEmpty()
-        || !child.openParent().layout().incarnation().equals(parentId)
-        || !standby.ranges().subtract(child.readTaskRanges()).isEmpty()) {
-      throw StandbyBlockedException.forMissingSeed(
-          "incarnation %s does not continue the standby's ranges".formatted(childId));
-    }
-    return child.getParentLink().restoredTs();
   }
 
   private void checkIdleState(StandbyRecord record, Checkpoint checkpoint) {

@@ -162,8 +162,8 @@ final class StandbyOperation implements Operation {
             destinations -> destinations.finishRestore(spec.id(), endTs, snapshotUrls));
     if (outcome != Outcome.ABORTED) {
       cluster.getRegistry().updateRecord(spec.id(), StandbyRecord::finishPromotion);
-      if (promotion != null && !hasChild) {
-        StandbyBackup.tryRemovePins(record);
+      if (promotion != null) {
+        StandbyBackup.tryRemovePins(record, hasChild ? promotion.promotedTs() : 0);
       }
       return;
     }
@@ -182,7 +182,7 @@ final class StandbyOperation implements Operation {
                   .toList())
           .tryCloseChild();
     }
-    StandbyBackup.tryRemovePins(record);
+    StandbyBackup.tryRemovePins(record, /* keptTs= */ 0);
     cluster.getRegistry().removeRecord(spec.id());
   }
 

@@ -131,9 +131,11 @@ final class StandbyTerm implements AutoCloseable {
 
   private void renewPin() {
     Optional<StandbyRecord> record = registry.findRecord();
-    if (record.isPresent() && findActiveRecord().isPresent() && record.get().promotion() == null) {
+    if (record.isPresent() && findActiveRecord().isPresent()) {
       try (StandbyBackup backup = StandbyBackup.open(record.get())) {
-        backup.renewPin(record.get(), target.fetchTimestamp());
+        long currentTs = target.fetchTimestamp();
+        backup.renewPin(record.get(), currentTs);
+        backup.renewSuccessorPins(record.get(), currentTs);
       }
     }
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.reflect.Reflection;
 import io.tidemark.api.Change;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -16,7 +17,9 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.BackupLocation;
+import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbySpec;
+import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -33,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 
 /** A reader and its workers in one process. Their target follows the rules of the groups. */
 public final class TestStandby implements AutoCloseable {
@@ -47,6 +51,7 @@ public final class TestStandby implements AutoCloseable {
   private final long seedTs;
   private final Set<String> writerNames = new TreeSet<>();
   private final StandbyBackup backup;
+  private final StandbySpec spec;
   private final PeriodReader reader;
 
   /** Applies the period that has been read last, unless that has happened. */
@@ -80,9 +85,9 @@ public final class TestStandby implements AutoCloseable {
               .setAddress("127.0.0.1:" + server.getPort())
               .build());
     }
-    var spec =
+    spec =
         new StandbySpec(
-            "standby",
+            RestoreReservation.STANDBY_ID_PREFIX + UUID.randomUUID(),
             "memory",
             layout.task(),
             null,
@@ -173,6 +178,19 @@ public final class TestStandby implements AutoCloseable {
   public void restartReader() {
     application = () -> {};
     reader.restartAt(getWrittenTs());
+  }
+
+  public void renewPins(long currentTs) {
+    backup.renewPin(StandbyRecord.createInitial(spec), currentTs);
+    backup.renewSuccessorPins(StandbyRecord.createInitial(spec), currentTs);
+  }
+
+  public void removePins() {
+    backup.removePins(StandbyRecord.createInitial(spec), /* keptTs= */ 0);
+  }
+
+  public boolean canFollow(IncarnationId child) {
+    return backup.readSuccessorBase(child, spec.ranges()).hasBase();
   }
 
   public synchronized long getWrittenTs() {

@@ -159,11 +159,6 @@ final class StandbySite {
     }
 
     @Override
-    public void unpinHistory(StandbyRecord observed) {
-      beginCall.run();
-    }
-
-    @Override
     public boolean isCaughtUp(StandbyRecord observed) {
       return call(() -> true);
     }
