@@ -4,7 +4,8 @@ import com.google.common.hash.Hashing;
 
 /**
  * A set of keys, whose part within any bounds has a hash that takes logarithmic time. The hash
- * depends only on the keys of that part, and is the same in every process and release. Immutable.
+ * depends only on the keys of that part, and is the same in every process and release. The hashes
+ * of disjoint sets add up to that of their union. Immutable.
  */
 public final class FingerprintedRanges {
   private final KeyRanges ranges;

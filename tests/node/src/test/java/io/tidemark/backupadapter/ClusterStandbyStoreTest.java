@@ -53,6 +53,8 @@ class ClusterStandbyStoreTest {
       List<Change> changes = List.of(new Change(key, promotedTs + 1, successorValue));
       store.writeChanges(
           standby, new StandbyStore.Batch(KeyRanges.ALL, promotedTs, appliedTs, changes));
+      assertThat(store.readWrittenTimes(standby))
+          .isEqualTo(new StandbyStore.WrittenTimes(appliedTs, appliedTs));
       store.publishAppliedTs(standby, appliedTs);
 
       assertRefused(explicit, key);

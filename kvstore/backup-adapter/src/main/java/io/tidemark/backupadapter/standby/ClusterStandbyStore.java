@@ -91,7 +91,7 @@ public final class ClusterStandbyStore implements StandbyStore {
   }
 
   private List<RoleProgress> inspectRanges(KeyRanges ranges) {
-    return caller.runStep(ranges, RoleStep.newBuilder().setInspect(true).build());
+    return caller.runInspection(ranges, RoleStep.newBuilder().setInspect(true).build());
   }
 
   @Override

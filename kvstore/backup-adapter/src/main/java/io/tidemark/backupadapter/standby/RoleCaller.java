@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.tidemark.api.Change;
+import io.tidemark.api.FingerprintedRanges;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -143,6 +144,23 @@ final class RoleCaller {
       visitor.accept(groups);
       reachedGroups.addAll(groups);
     }
+  }
+
+  /**
+   * As {@link #runStep}, for a step that changes nothing. It needs no routes if the parts that all
+   * groups have inspected add up to {@code ranges}, which fails only while a region moves.
+   */
+  List<RoleProgress> runInspection(KeyRanges ranges, RoleStep step) {
+    List<RoleProgress> results =
+        broadcastStep(
+            step.toBuilder()
+                .addAllRanges(ranges.toMessages())
+                .setAcceptsAnyHeldParts(true)
+                .build());
+    return results.stream().mapToLong(RoleProgress::getHeldFingerprint).sum()
+            == new FingerprintedRanges(ranges).computeFingerprint(ranges)
+        ? results
+        : runStep(ranges, step);
   }
 
   /**

@@ -86,6 +86,9 @@ public final class StandbyWriter {
         RoleProgress.newBuilder()
             .setRole(role.toBuilder().clearRanges().clearSettings())
             .setMaxCommitTs(changelog.getMaxCommitTs());
+    if (step.getAcceptsAnyHeldParts()) {
+      progress.setHeldFingerprint(regions.getHeldRanges().computeFingerprint(bounds));
+    }
     switch (step.getActionCase()) {
       case WRITE -> writeChanges(role, bounds, step.getWrite());
       case ERASE -> eraseRanges(role, selectHeld(bounds));
@@ -106,6 +109,9 @@ public final class StandbyWriter {
   }
 
   private void checkHeld(RoleStep step, KeyRanges bounds) {
+    if (step.getAcceptsAnyHeldParts() && step.hasInspect()) {
+      return;
+    }
     if (!step.hasHeldFingerprint()) {
       bounds.forEach(regions::checkHeld);
     } else if (regions.getHeldRanges().computeFingerprint(bounds) != step.getHeldFingerprint()) {
