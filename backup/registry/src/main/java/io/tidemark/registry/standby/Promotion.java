@@ -161,11 +161,25 @@ public record Promotion(
     return request.mode() == Mode.PLANNED && request.requestedTs() == 0;
   }
 
-  /** Returns this promotion as a later command with {@code resumed} continues it. */
+  /** Returns whether no step has relied on the promoted time yet. */
+  public boolean precedesChild() {
+    return selectStep().compareTo(Step.RECORD_SUCCESSOR) <= 0;
+  }
+
+  /**
+   * Returns this promotion as a later command with {@code resumed} continues it. Until the
+   * successor is recorded, the loss of the source replaces a switchover's time, and a promotion
+   * after a loss can be given one.
+   */
   Promotion resumeWith(Request resumed) {
     boolean isSourceLost = request.mode() == Mode.PLANNED && resumed.mode() == Mode.LOST_CLUSTER;
+    boolean takesTime =
+        precedesChild()
+            && resumed.mode() == Mode.LOST_CLUSTER
+            && (isSourceLost || request.requestedTs() == 0);
+    long requestedTs = takesTime ? resumed.requestedTs() : request.requestedTs();
     if ((resumed.mode() != request.mode() && !isSourceLost)
-        || (resumed.requestedTs() != 0 && resumed.requestedTs() != request.requestedTs())) {
+        || (resumed.requestedTs() != 0 && resumed.requestedTs() != requestedTs)) {
       throw new InvalidInputException(
           "promotion %s has begun with %s; run that command again to resume it"
               .formatted(id, formatOptions()));
@@ -174,7 +188,7 @@ public record Promotion(
         id,
         new Request(
             resumed.mode(),
-            request.requestedTs(),
+            requestedTs,
             resumed.sourceConfigPath(),
             // A storage can be given up, but not added: an earlier step may have needed it.
             request.storages().retainUrls(resumed.storages().urls()::contains),
@@ -183,8 +197,8 @@ public record Promotion(
                 : request.replacedSuccessor()),
         nextStep,
         drainedTs,
-        promotedTs,
-        finalTs,
+        takesTime ? requestedTs : promotedTs,
+        takesTime ? requestedTs : finalTs,
         finalTimestamps,
         otherChildren);
   }

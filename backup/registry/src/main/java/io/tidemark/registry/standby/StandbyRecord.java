@@ -106,6 +106,9 @@ public record StandbyRecord(
   public StandbyRecord beginPromotion(String id, Promotion.Request request) {
     if (promotion != null && phase != Phase.STOPPING) {
       Promotion resumed = promotion.resumeWith(request);
+      if (resumed.promotedTs() != promotion.promotedTs()) {
+        checkUnassigned(resumed.promotedTs());
+      }
       return phase == Phase.FOLLOWING ? withPromotion(resumed) : this;
     }
     if (phase != Phase.FOLLOWING) {
@@ -115,11 +118,7 @@ public record StandbyRecord(
               : "the standby is being stopped; run 'tidemark standby stop' to finish that");
     }
     long promotedTs = request.requestedTs();
-    if (promotedTs != 0 && promotedTs < assignedTs) {
-      throw new InvalidInputException(
-          "cannot promote at %s: the standby has begun to apply the writes up to %s; restore the earlier time into another cluster"
-              .formatted(Timestamps.format(promotedTs), Timestamps.format(assignedTs)));
-    }
+    checkUnassigned(promotedTs);
     if (request.mode() == Promotion.Mode.DETACH) {
       promotedTs = Math.max(promotedTs, assignedTs);
     } else if (!spec.hasAllRanges()) {
@@ -130,6 +129,14 @@ public record StandbyRecord(
     return withPromotion(
         new Promotion(
             id, request, Promotion.Step.PIN, 0, promotedTs, promotedTs, Map.of(), List.of()));
+  }
+
+  private void checkUnassigned(long promotedTs) {
+    if (promotedTs != 0 && promotedTs < assignedTs) {
+      throw new InvalidInputException(
+          "cannot promote at %s: the standby has begun to apply the writes up to %s; restore the earlier time into another cluster"
+              .formatted(Timestamps.format(promotedTs), Timestamps.format(assignedTs)));
+    }
   }
 
   /** Applies {@code transition} to the promotion with {@code id}, or throws if that has ended. */

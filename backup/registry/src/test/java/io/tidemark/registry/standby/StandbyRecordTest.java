@@ -45,6 +45,23 @@ class StandbyRecordTest {
   }
 
   @Test
+  void lossOfTheSourceReplacesTheTimeOfASwitchover() {
+    StandbyRecord following = stored.cancelPromotion(requireNonNull(stored.promotion()));
+    StandbyRecord planned = following.beginPromotion("new", createRequest(Mode.PLANNED, 40));
+
+    StandbyRecord lost = planned.beginPromotion("other", createRequest(Mode.LOST_CLUSTER, 0));
+    assertThat(requireNonNull(lost.promotion()).getLimitTs()).isEqualTo(Long.MAX_VALUE);
+    assertThatThrownBy(() -> lost.beginPromotion("other", createRequest(Mode.LOST_CLUSTER, 29)))
+        .hasMessageContaining("has begun to apply");
+    StandbyRecord limited = lost.beginPromotion("other", createRequest(Mode.LOST_CLUSTER, 35));
+    assertThat(requireNonNull(limited.promotion()).getLimitTs()).isEqualTo(35);
+    assertThat(limited.beginPromotion("other", createRequest(Mode.LOST_CLUSTER, 0)))
+        .isEqualTo(limited);
+    assertThatThrownBy(() -> limited.beginPromotion("other", createRequest(Mode.LOST_CLUSTER, 36)))
+        .hasMessageContaining("--lost-cluster --to 35");
+  }
+
+  @Test
   void delayHoldsTheLimitUntilAPromotion() {
     long currentTs = Timestamps.fromInstant(Instant.parse("2027-01-08T02:00:30Z"));
     StandbyRecord following = stored.cancelPromotion(requireNonNull(stored.promotion()));

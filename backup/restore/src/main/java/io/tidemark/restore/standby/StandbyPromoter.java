@@ -99,14 +99,20 @@ record StandbyPromoter(
     }
     var storages = ParentStorages.of(observed.spec().storageUrl());
     String replacedId = options.replacedSuccessor();
-    var _ = observed.beginPromotion(id, createRequest(options, storages, replacedId));
+    Promotion planned =
+        requireNonNull(
+            observed.beginPromotion(id, createRequest(options, storages, replacedId)).promotion());
     if (options.mode() != Mode.DETACH && observed.phase() == Phase.FOLLOWING) {
       checkSourceCluster(effects.getBackup().readCheckpoint().task(), options);
     }
+    if (options.requestedTs() != 0
+        && (pending == null || pending.request().requestedTs() != options.requestedTs())) {
+      effects.getBackup().openBackup().checkTimestamp(options.requestedTs());
+    }
+    if (planned.precedesChild() && planned.request().requestedTs() == 0) {
+      checkNoLaterWrites(effects.getBackup());
+    }
     if (pending == null) {
-      if (options.requestedTs() != 0) {
-        effects.getBackup().openBackup().checkTimestamp(options.requestedTs());
-      }
       if (options.mode() != Mode.DETACH) {
         storages = findStorages(observed, options, effects);
         replacedId =
@@ -249,18 +255,10 @@ record StandbyPromoter(
     return new TaskDestinations(registry).listCurrent(task.spec());
   }
 
-  private void checkContinuation(
-      StandbyRecord record, Promotion.Request request, PromotionEffects effects) {
-    StandbySpec spec = record.spec();
-    Parents parents = effects.getParents(request.storages());
-    parents.checkTakeover(
-        spec.deriveChildId(),
-        target.config().clusterId(),
-        Optional.ofNullable(request.replacedSuccessor()));
-    StandbyBackup backup = effects.getBackup();
+  /** The source can have started its task again since an interrupted promotion, too. */
+  private static void checkNoLaterWrites(StandbyBackup backup) {
     for (Checkpoint later : backup.getSuccession().listLaterIncarnations()) {
-      if (request.requestedTs() == 0
-          && later.getBaselineTs() > backup.readCheckpoint().getBaselineTs()
+      if (later.getBaselineTs() > backup.readCheckpoint().getBaselineTs()
           && later.publication().isPresent()) {
         throw new InvalidInputException(
             "the source has started incarnation %s, whose writes up to %s the standby lacks; restore that incarnation, or give them up with --to %d"
@@ -270,6 +268,17 @@ record StandbyPromoter(
                     backup.readCheckpoint().getBaselineTs()));
       }
     }
+  }
+
+  private void checkContinuation(
+      StandbyRecord record, Promotion.Request request, PromotionEffects effects) {
+    StandbySpec spec = record.spec();
+    Parents parents = effects.getParents(request.storages());
+    parents.checkTakeover(
+        spec.deriveChildId(),
+        target.config().clusterId(),
+        Optional.ofNullable(request.replacedSuccessor()));
+    StandbyBackup backup = effects.getBackup();
     var continuation =
         Continuation.planChild(spec.deriveChildId(), backup.openBackup(), backup.location());
     TaskSpec child =
