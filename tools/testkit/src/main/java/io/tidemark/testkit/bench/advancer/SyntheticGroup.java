@@ -33,6 +33,10 @@ final class SyntheticGroup {
 
   private RegionSet regions;
   private long offset;
+
+  /** As in a real group, no lock takes a watermark below the previous one. */
+  private long lowestTs;
+
   private Lineage lineage;
 
   SyntheticGroup(GroupId id, List<KeyRange> initialRegions) {
@@ -99,10 +103,11 @@ final class SyntheticGroup {
             .limit(lockedRegionCount)
             .distinct()
             .sorted()
-            .map(region -> new RegionWatermark(region, closedTs - chooseLockAge(random)))
+            .map(region -> new RegionWatermark(region, Math.max(lowestTs, closedTs - chooseLockAge(random))))
             .toList();
     lineage = new Lineage(lineage.index() + ENTRIES_PER_FLUSH, closedTs, lineage.epochs());
     offset += writeCount;
+    lowestTs = lockedRegions.stream().mapToLong(RegionWatermark::resolvedTs).min().orElse(closedTs);
     return new Watermark(
         id,
         offset,
