@@ -274,9 +274,9 @@ public final class FleetController implements AutoCloseable {
     Collection<Optional<PingNodeResponse>> answers =
         probe.pingNodes(view.listLiveNodes(), request).values();
     if (answers.stream().anyMatch(Optional::isEmpty)
-        || hasKeysWithoutGroup()
         || !table.groups().stream()
-            .allMatch(group -> view.ledGroups().containsKey(group.group()))) {
+            .allMatch(group -> view.ledGroups().containsKey(group.group()))
+        || hasKeysWithoutGroup()) {
       return table;
     }
     int maxUsedId =
