@@ -57,8 +57,13 @@ public final class Advancer {
    * @param baselineTs the start time or the published checkpoint, whichever is higher
    */
   public Advancer(IncarnationId incarnation, KeyRanges ranges, long baselineTs) {
+    this(incarnation, ranges, baselineTs, PairRunner.SERIAL);
+  }
+
+  /** {@code runner} can give the merge of many full states a second thread. */
+  public Advancer(IncarnationId incarnation, KeyRanges ranges, long baselineTs, PairRunner runner) {
     this.incarnation = incarnation;
-    this.map = new CoverageMap(ranges);
+    this.map = new CoverageMap(ranges, runner);
     this.gatedSpans = new GatedSpans(map, this::isFlushed);
     this.baselineTs = baselineTs;
   }

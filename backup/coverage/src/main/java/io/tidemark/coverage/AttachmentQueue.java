@@ -21,6 +21,9 @@ final class AttachmentQueue {
   private static final int RUN_LENGTH = 8;
   private static final int RUNS_PER_SOURCE = 2;
 
+  /** Makes a batch worth a second thread. The changes of an ordinary flush are one batch. */
+  private static final int MIN_RUN_COUNT = 512;
+
   private record Attachment(KeyRange range, SharedTimestamp shared) {}
 
   /** No range of {@code ranges} starts before {@code minKey}. */
@@ -29,30 +32,54 @@ final class AttachmentQueue {
   private final PriorityQueue<Source> sources =
       new PriorityQueue<>(Comparator.comparing(Source::minKey));
 
+  /** Ranges that were taken from the sources and start after the last batch. */
+  private final List<Attachment> pendingRanges = new ArrayList<>();
+
   void addRanges(Iterator<KeyRange> sortedRanges, SharedTimestamp shared) {
     if (sortedRanges.hasNext()) {
       sources.add(new Source(Key.MINIMUM, sortedRanges, shared));
     }
   }
 
-  /** Empties the queue into {@code consumer}, in the order of the start keys. */
-  void drainRanges(BiConsumer<KeyRange, SharedTimestamp> consumer) {
-    List<Attachment> batch = new ArrayList<>();
+  /**
+   * Empties the queue into {@code consumer}, in the order of the start keys. {@code runner} may
+   * sort the next batch meanwhile, so {@code consumer} must not use this queue.
+   */
+  void drainRanges(BiConsumer<KeyRange, SharedTimestamp> consumer, PairRunner runner) {
+    List<Attachment> batch = takeBatch();
     while (!sources.isEmpty()) {
-      for (int count = RUNS_PER_SOURCE * sources.size(); count > 0 && !sources.isEmpty(); count--) {
-        takeRun(sources.remove(), batch);
-      }
-      List<Attachment> sorted = sortBatch(batch);
-      Key endKey = sources.isEmpty() ? Key.MAXIMUM : sources.element().minKey();
-      batch.clear();
-      for (Attachment attachment : sorted) {
-        if (batch.isEmpty() && attachment.range().startKey().compareTo(endKey) <= 0) {
-          consumer.accept(attachment.range(), attachment.shared());
-        } else {
-          batch.add(attachment);
-        }
-      }
+      List<Attachment> current = batch;
+      List<Attachment> next = new ArrayList<>();
+      runner.runBoth(() -> consumeBatch(current, consumer), () -> next.addAll(takeBatch()));
+      batch = next;
     }
+    consumeBatch(batch, consumer);
+  }
+
+  private static void consumeBatch(
+      List<Attachment> batch, BiConsumer<KeyRange, SharedTimestamp> consumer) {
+    batch.forEach(attachment -> consumer.accept(attachment.range(), attachment.shared()));
+  }
+
+  /** Returns, in order, ranges that start no later than any that remains. */
+  private List<Attachment> takeBatch() {
+    if (sources.isEmpty()) {
+      return List.of();
+    }
+    for (int count = Math.max(MIN_RUN_COUNT, RUNS_PER_SOURCE * sources.size());
+        count > 0 && !sources.isEmpty();
+        count--) {
+      takeRun(sources.remove(), pendingRanges);
+    }
+    List<Attachment> sorted = sortBatch(pendingRanges);
+    Key endKey = sources.isEmpty() ? Key.MAXIMUM : sources.element().minKey();
+    int endIndex = sorted.size();
+    while (endIndex > 0 && sorted.get(endIndex - 1).range().startKey().compareTo(endKey) > 0) {
+      endIndex--;
+    }
+    pendingRanges.clear();
+    pendingRanges.addAll(sorted.subList(endIndex, sorted.size()));
+    return sorted.subList(0, endIndex);
   }
 
   private void takeRun(Source source, List<Attachment> batch) {

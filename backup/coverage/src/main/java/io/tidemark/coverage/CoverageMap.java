@@ -26,9 +26,15 @@ public final class CoverageMap {
   private final ValueIndex valueIndex = new ValueIndex();
   private final KeyIndex keyIndex = new KeyIndex(valueIndex);
   private final AttachmentQueue attachmentQueue = new AttachmentQueue();
+  private final PairRunner runner;
 
   /** Creates a map in which all of {@code ranges} is unknown. */
   public CoverageMap(KeyRanges ranges) {
+    this(ranges, PairRunner.SERIAL);
+  }
+
+  CoverageMap(KeyRanges ranges, PairRunner runner) {
+    this.runner = runner;
     checkArgument(!ranges.isEmpty(), "ranges must not be empty");
     ranges.forEach(range -> keyIndex.updateRange(range, (_, _) -> Absent.UNKNOWN));
   }
@@ -128,7 +134,8 @@ public final class CoverageMap {
         (range, shared) -> {
           attachRange(range, shared);
           shared.hasQueuedRanges = false;
-        });
+        },
+        runner);
   }
 
   /**

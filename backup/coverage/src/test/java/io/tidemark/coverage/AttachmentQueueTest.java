@@ -21,7 +21,7 @@ class AttachmentQueueTest {
   void drainsEveryRangeOnceInKeyOrder(int sourceCount) {
     var random = new Random(sourceCount);
     List<Key> keys =
-        Stream.generate(() -> generateKey(random)).limit(5000).distinct().sorted().toList();
+        Stream.generate(() -> generateKey(random)).limit(50_000).distinct().sorted().toList();
     List<KeyRange> ranges =
         IntStream.range(1, keys.size())
             .mapToObj(index -> new KeyRange(keys.get(index - 1), keys.get(index)))
@@ -34,7 +34,7 @@ class AttachmentQueueTest {
     sources.forEach(source -> queue.addRanges(source.iterator(), new SharedTimestamp(0, 0)));
 
     List<KeyRange> drained = new ArrayList<>();
-    queue.drainRanges((range, _) -> drained.add(range));
+    queue.drainRanges((range, _) -> drained.add(range), PairRunner.SERIAL);
 
     assertThat(drained).isEqualTo(ranges);
   }

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,7 +42,12 @@ class RebuildTest {
     regionsByGroup.asMap().forEach((group, regions) -> reports.add(createReport(group, regions)));
     Collections.shuffle(reports, random);
     FlushReport lastReport = reports.removeLast();
-    var advancer = new Advancer(ReportGenerator.INCARNATION, KeyRanges.ALL, /* baselineTs= */ 0);
+    var advancer =
+        new Advancer(
+            ReportGenerator.INCARNATION,
+            KeyRanges.ALL,
+            /* baselineTs= */ 0,
+            (first, second) -> Stream.of(first, second).parallel().forEach(Runnable::run));
 
     Lists.partition(reports, batchSize).forEach(advancer::mergeReports);
     assertThat(advancer.findMinimumTs()).isEmpty();

@@ -1,16 +1,25 @@
 package io.tidemark.api;
 
-import java.util.regex.Pattern;
+import com.google.common.base.CharMatcher;
 
 /** Validates names that become components of file, object and ZooKeeper paths. */
 public final class Names {
-  private static final Pattern SAFE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+  private static final int MAX_LENGTH = 128;
+  private static final CharMatcher FIRST_CHARACTER =
+      CharMatcher.inRange('a', 'z')
+          .or(CharMatcher.inRange('A', 'Z'))
+          .or(CharMatcher.inRange('0', '9'));
+  private static final CharMatcher CHARACTER =
+      FIRST_CHARACTER.or(CharMatcher.anyOf("._-")).precomputed();
 
   private Names() {}
 
   /** Returns whether {@code name} is a safe path component. */
   public static boolean isValidName(String name) {
-    return SAFE_NAME.matcher(name).matches();
+    return !name.isEmpty()
+        && name.length() <= MAX_LENGTH
+        && FIRST_CHARACTER.matches(name.charAt(0))
+        && CHARACTER.matchesAllOf(name);
   }
 
   /** Throws {@link InvalidInputException} unless {@code name} is a safe path component. */

@@ -33,7 +33,12 @@ public final class TaskCoverage {
   private boolean isBaselineKnown;
 
   public TaskCoverage(TaskSpec spec) {
-    advancer = new Advancer(spec.incarnation(), spec.ranges(), spec.startTs());
+    advancer =
+        new Advancer(
+            spec.incarnation(),
+            spec.ranges(),
+            spec.startTs(),
+            (first, second) -> Stream.of(first, second).parallel().forEach(Runnable::run));
     span = spec.ranges().getSpan();
   }
 

@@ -22,6 +22,9 @@ final class ReportMerger implements AutoCloseable {
   /** Every report requests a run, so no run depends on this interval. */
   private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
 
+  /** The nodes of an upload group report together, and each would wake this thread. */
+  private static final Duration BATCH_DELAY = Duration.ofMillis(1);
+
   private static final Histogram MERGE_SECONDS =
       Histogram.builder()
           .name("tidemark_coordinator_merge_seconds")
@@ -58,10 +61,11 @@ final class ReportMerger implements AutoCloseable {
     mergeTask.close();
   }
 
-  private void mergePendingReports() {
+  private void mergePendingReports() throws InterruptedException {
     Map<NodeSubscription, RunUploads> batch = takePendingReports();
     if (!batch.isEmpty()) {
       MERGE_SECONDS.time(() -> batchConsumer.accept(listValidReports(batch)));
+      Thread.sleep(BATCH_DELAY);
     }
   }
 

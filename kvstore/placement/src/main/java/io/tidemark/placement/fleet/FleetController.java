@@ -274,8 +274,7 @@ public final class FleetController implements AutoCloseable {
     Collection<Optional<PingNodeResponse>> answers =
         probe.pingNodes(view.listLiveNodes(), request).values();
     if (answers.stream().anyMatch(Optional::isEmpty)
-        || !table.groups().stream()
-            .allMatch(group -> view.ledGroups().containsKey(group.group()))
+        || !table.groups().stream().allMatch(group -> view.ledGroups().containsKey(group.group()))
         || hasKeysWithoutGroup()) {
       return table;
     }

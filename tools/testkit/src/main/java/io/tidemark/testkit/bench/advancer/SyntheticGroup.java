@@ -103,7 +103,10 @@ final class SyntheticGroup {
             .limit(lockedRegionCount)
             .distinct()
             .sorted()
-            .map(region -> new RegionWatermark(region, Math.max(lowestTs, closedTs - chooseLockAge(random))))
+            .map(
+                region ->
+                    new RegionWatermark(
+                        region, Math.max(lowestTs, closedTs - chooseLockAge(random))))
             .toList();
     lineage = new Lineage(lineage.index() + ENTRIES_PER_FLUSH, closedTs, lineage.epochs());
     offset += writeCount;
