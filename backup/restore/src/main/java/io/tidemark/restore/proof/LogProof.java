@@ -183,12 +183,13 @@ public final class LogProof {
   /** Tells the advancers how far a stream is flushed, which later predecessors may depend on. */
   private void restoreReportedInterval(StreamInterval interval) {
     long baselineTs = Math.min(getProvenTs(Scope.RANGES), getProvenTs(Scope.TASK));
+    // Each later report below closedTs would count as reordered, and be merged region by region.
     var watermark =
         new Watermark(
             new GroupId(interval.getGroup()),
             interval.getLastOffset(),
-            baselineTs,
-            baselineTs,
+            /* closedTs= */ 1,
+            /* retentionTs= */ baselineTs,
             RegionSet.EMPTY);
     mergeReport(
         new FlushReport(
