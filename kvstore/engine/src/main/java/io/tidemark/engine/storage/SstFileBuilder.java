@@ -33,12 +33,11 @@ public final class SstFileBuilder implements AutoCloseable {
   /** On disk, RocksDB would sync the file and evict it from the page cache before it is read. */
   private final MemoryFile file = new MemoryFile();
 
-  private final CompressionOptions compressionOptions = new CompressionOptions().setLevel(1);
+  private final CompressionOptions compressionOptions = new CompressionOptions();
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final EnvOptions environmentOptions = new EnvOptions();
   private final Options options =
       new Options()
-          .setCompressionOptions(compressionOptions)
           .setTableFormatConfig(
               new BlockBasedTableConfig()
                   .setIndexType(IndexType.kTwoLevelIndexSearch)
@@ -51,7 +50,12 @@ public final class SstFileBuilder implements AutoCloseable {
   }
 
   SstFileBuilder(CompressionType compression) {
-    writer = new SstFileWriter(environmentOptions, options.setCompressionType(compression));
+    if (compression == CompressionType.ZSTD_COMPRESSION) {
+      compressionOptions.setLevel(
+          1); // For LZ4, this level is several times slower than its default.
+    }
+    options.setCompressionType(compression).setCompressionOptions(compressionOptions);
+    writer = new SstFileWriter(environmentOptions, options);
     try {
       runUnchecked(() -> writer.open(file.getPath().toString()));
     } catch (UncheckedIOException exception) {
