@@ -29,11 +29,14 @@ import io.tidemark.api.proto.StandbyWrite;
 import io.tidemark.api.proto.UndoKeys;
 import io.tidemark.engine.proto.BeginRestore;
 import io.tidemark.engine.proto.Command;
+import io.tidemark.engine.proto.CommandBatch;
 import io.tidemark.engine.proto.EndRestore;
 import io.tidemark.engine.proto.OutgoingMove;
 import io.tidemark.engine.proto.Rejection;
 import io.tidemark.engine.storage.Table;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -44,6 +47,9 @@ import org.junit.jupiter.api.Test;
 class StandbyTest extends GroupTestBase {
   private static final KeyRange RANGE = createRange("", "m");
   private static final long SEED_TS = 10;
+
+  /** Written by release 0.7.0. Never regenerate it. */
+  private static final Path FIXTURE = Path.of("src/test/resources/fixtures/v4-range-roles");
 
   private TestGroup group;
   private TestGroup other;
@@ -85,6 +91,23 @@ class StandbyTest extends GroupTestBase {
 
     assertThat(group.readValue("a", 20)).isEqualTo("TIMESTAMP_TOO_OLD");
     assertThat(group.readValue("a", 30)).isNull();
+  }
+
+  /**
+   * The snapshot has an ended fence, an open one, and a standby that began at 15 and has "a=1@12"
+   * up to 20. The entry writes "a=2@25" up to 30, with a fingerprint.
+   */
+  @Test
+  void opensTheRolesAndTheWriteOfRelease070() throws IOException {
+    group.machine().loadSnapshot(FIXTURE.resolve("snapshot"));
+    var entry = CommandBatch.parseFrom(Files.readAllBytes(FIXTURE.resolve("entry")));
+    group.applyCommands(entry.getCommandsList().toArray(Command[]::new));
+
+    assertThat(Stream.of(14, 20, 30, 31).map(readTs -> group.readValue("a", readTs)))
+        .containsExactly("TIMESTAMP_TOO_OLD", "1", "2", "RESTORING");
+    group.assertError(createPrewrite(2000, "x", "x=1"), KvError.Code.RESTORING);
+    group.applyCommands(createFence("open", Phase.UNFENCED), createFence("ended", Phase.FENCED));
+    group.commitWrite("x=1", 2002);
   }
 
   @Test

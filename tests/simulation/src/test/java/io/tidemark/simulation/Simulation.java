@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import static io.tidemark.simulation.check.Violations.checkProperty;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multiset;
 import io.tidemark.api.IncarnationId;
@@ -14,12 +15,14 @@ import io.tidemark.simulation.cluster.BackgroundWork;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Group;
 import io.tidemark.simulation.cluster.MachineFactory;
+import io.tidemark.simulation.cluster.Standby;
 import io.tidemark.simulation.cluster.Workload;
 import io.tidemark.simulation.environment.Environment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run. Safety is checked at each step that could violate it. Then the faults stop and
@@ -35,16 +38,30 @@ final class Simulation implements AutoCloseable {
   private final Cluster cluster;
   private final Tasks tasks;
   private final Workload workload;
+  private final @Nullable Standby standby;
+  private final @Nullable Workload standbyWorkload;
 
   private Simulation(
-      Environment environment, MachineFactory machineFactory, Path scratchDirectory) {
+      Environment environment,
+      MachineFactory machineFactory,
+      Path scratchDirectory,
+      boolean hasStandby) {
     this.environment = environment;
     var history = new CommitHistory();
     cluster = new Cluster(environment, history, machineFactory);
     environment.runFor(Duration.ofSeconds(1));
+    standby = hasStandby ? new Standby(environment, history, machineFactory) : null;
     tasks = new Tasks(environment, history);
     workload = new Workload(environment, cluster, history);
     new BackgroundWork(environment, cluster).scheduleWork(tasks::getRegistry, scratchDirectory);
+    if (standby == null) {
+      standbyWorkload = null;
+    } else {
+      standby.scheduleWork(tasks::getPublishedTs);
+      standbyWorkload = Workload.startRegionChanges(environment, standby.getCluster());
+      new BackgroundWork(environment, standby.getCluster())
+          .scheduleWork(tasks::getRegistry, scratchDirectory);
+    }
     var coordinators = new Coordinators(environment, cluster, tasks);
     Cluster.NODES.forEach(
         node -> new Agent(environment, cluster, tasks, coordinators, node).scheduleWork());
@@ -52,8 +69,14 @@ final class Simulation implements AutoCloseable {
 
   /** Returns the counters of the run, or throws an error that names the seed. */
   static Multiset<String> runSeed(long seed, MachineFactory machineFactory, Path scratchDirectory) {
+    return runSeed(seed, machineFactory, scratchDirectory, /* hasStandby= */ false);
+  }
+
+  static Multiset<String> runSeed(
+      long seed, MachineFactory machineFactory, Path scratchDirectory, boolean hasStandby) {
     var environment = new Environment(seed);
-    try (var simulation = new Simulation(environment, machineFactory, scratchDirectory)) {
+    try (var simulation =
+        new Simulation(environment, machineFactory, scratchDirectory, hasStandby)) {
       simulation.runPhases();
       return environment.getCounters();
     } catch (AssertionError | RuntimeException failure) {
@@ -65,6 +88,9 @@ final class Simulation implements AutoCloseable {
   @Override
   public void close() {
     cluster.listReplicas().forEach(replica -> replica.getMachine().close());
+    if (standby != null) {
+      standby.getCluster().listReplicas().forEach(replica -> replica.getMachine().close());
+    }
   }
 
   private void runPhases() {
@@ -84,6 +110,22 @@ final class Simulation implements AutoCloseable {
     }
     cluster.listGroups().forEach(Group::replicateLog);
     tasks.listBackups().forEach(Backup::checkRestorable);
+    if (standby != null) {
+      checkStandby(standby);
+    }
+  }
+
+  /** Without region changes, it must reach the checkpoint, and serve every key at its time. */
+  private void checkStandby(Standby following) {
+    requireNonNull(standbyWorkload).stopWorkload();
+    long publishedTs = tasks.getPublishedTs();
+    awaitCondition("the standby", () -> following.getAppliedTs() >= publishedTs);
+    for (Key key : CommitHistory.KEYS) {
+      awaitCondition(
+          "a read of key %s from the standby".formatted(key),
+          () -> following.getCluster().checkRead(key, following.getAppliedTs()));
+    }
+    following.getCluster().listGroups().forEach(Group::replicateLog);
   }
 
   /** Waits until every removal is finished and every other task has reached the present. */

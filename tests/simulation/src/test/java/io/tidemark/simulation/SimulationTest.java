@@ -25,6 +25,9 @@ class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000);
 
+  private static final MachineFactory IN_MEMORY =
+      group -> new GroupStateMachine(group, new InMemoryStorage());
+
   @TempDir Path scratchDirectory;
 
   @Test
@@ -35,6 +38,21 @@ class SimulationTest {
         .filter(Objects::nonNull)
         .findAny()
         .ifPresent(failure -> fail(failure.getMessage(), failure));
+  }
+
+  /** It takes a tenth of the seeds, because a run has two clusters. */
+  @Test
+  void standbyServesOnlyTheHistoryOfItsSource() {
+    long readCount =
+        LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEED_COUNT, 10))
+            .parallel()
+            .map(
+                seed ->
+                    Simulation.runSeed(seed, IN_MEMORY, scratchDirectory, /* hasStandby= */ true)
+                        .count("standby reads"))
+            .sum();
+
+    assertThat(readCount).isPositive();
   }
 
   @Test
@@ -82,7 +100,6 @@ class SimulationTest {
   }
 
   private Multiset<String> runSeed(long seed) {
-    return Simulation.runSeed(
-        seed, group -> new GroupStateMachine(group, new InMemoryStorage()), scratchDirectory);
+    return Simulation.runSeed(seed, IN_MEMORY, scratchDirectory);
   }
 }

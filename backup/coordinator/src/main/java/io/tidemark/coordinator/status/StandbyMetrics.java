@@ -25,8 +25,12 @@ public record StandbyMetrics(StandbyRegistry registry) implements MultiCollector
 
   @Override
   public MetricSnapshots collect() {
+    return createSnapshots(findStatus());
+  }
+
+  static MetricSnapshots createSnapshots(Optional<StandbyStatus> standby) {
     var gauges = new TaskMetrics.Gauges();
-    findStatus().ifPresent(status -> addStandby(gauges, status));
+    standby.ifPresent(status -> addStandby(gauges, status));
     return gauges.buildSnapshots();
   }
 

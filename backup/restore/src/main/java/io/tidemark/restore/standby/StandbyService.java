@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class StandbyService implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
+  /** The records that a worker reads ahead. Its sealed periods can take as much again. */
+  private static final long BUFFER_BYTES = SortResources.PROCESS_BUDGET_BYTES / 2;
+
   private final ServerContext context;
   private final MetadataClient metadata;
   private final Supplier<StandbyStore> targetOpener;
@@ -56,7 +59,8 @@ public final class StandbyService implements AutoCloseable {
             context.getChannelPool()::getChannel,
             (spec, incarnation) -> StandbyBackup.open(spec, incarnation, spec.storageUrl()),
             targetOpener,
-            resources);
+            resources,
+            BUFFER_BYTES);
     context.getRpcServer().addService(worker, Role.ADMIN);
     candidacyTask = PeriodicTask.start("standby-candidacy", CHECK_INTERVAL, this::updateCandidacy);
     TaskRegistry.of(metadata).addListener(candidacyTask::requestRun);

@@ -34,6 +34,7 @@ final class StandbyWorkerService extends StandbyWorkerGrpc.StandbyWorkerImplBase
   private final BiFunction<StandbySpec, IncarnationId, StandbyBackup> backupOpener;
   private final Supplier<StandbyStore> targetOpener;
   private final SortResources resources;
+  private final long bufferBytes;
 
   /** It outlives a session, with its routes. */
   private @Nullable StandbyStore target;
@@ -46,12 +47,14 @@ final class StandbyWorkerService extends StandbyWorkerGrpc.StandbyWorkerImplBase
       Function<NodeAddress, Channel> getChannel,
       BiFunction<StandbySpec, IncarnationId, StandbyBackup> backupOpener,
       Supplier<StandbyStore> targetOpener,
-      SortResources resources) {
+      SortResources resources,
+      long bufferBytes) {
     this.nodeName = nodeName;
     this.getChannel = getChannel;
     this.backupOpener = backupOpener;
     this.targetOpener = targetOpener;
     this.resources = resources;
+    this.bufferBytes = bufferBytes;
   }
 
   @Override
@@ -68,7 +71,8 @@ final class StandbyWorkerService extends StandbyWorkerGrpc.StandbyWorkerImplBase
     StandbyBackup backup = backupOpener.apply(spec, incarnation);
     StandbyWorkerSession opened;
     try {
-      opened = new StandbyWorkerSession(backup, sessionTarget, spec.toStandby(), resources);
+      opened =
+          new StandbyWorkerSession(backup, sessionTarget, spec.toStandby(), resources, bufferBytes);
     } catch (RuntimeException e) {
       backup.close();
       throw e;

@@ -53,14 +53,14 @@ final class StandbyWorkerSession implements AutoCloseable {
       StandbyBackup backup,
       StandbyStore target,
       StandbyStore.Standby standby,
-      SortResources resources) {
+      SortResources resources,
+      long bufferBytes) {
     this.backup = backup;
     this.writer = new ShareWriter(target, standby);
     this.resources = resources;
-    // The other half is for the sealed periods.
+
     var bufferResources =
-        new SortResources(
-            resources.temporaryDirectory(), resources.memoryBytes() / 2, resources.threadCount());
+        new SortResources(resources.temporaryDirectory(), bufferBytes, resources.threadCount());
     buffer = new TailBuffer(backup.openBackup(), bufferResources);
   }
 

@@ -76,7 +76,8 @@ public final class TestStandby implements AutoCloseable {
               channels::getSessionChannel,
               (_, _) -> backup,
               () -> createTarget(name),
-              resources));
+              resources,
+              resources.memoryBytes() / 2));
       server.addService(services.getLast(), Role.ADMIN);
       servers.add(server);
       nodes.add(

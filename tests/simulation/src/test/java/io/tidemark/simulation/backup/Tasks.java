@@ -59,6 +59,15 @@ public final class Tasks {
     return backups.values();
   }
 
+  /** Returns the latest checkpoint of a task of all keys, or 0. */
+  public long getPublishedTs() {
+    return backups.values().stream()
+        .filter(backup -> backup.getSpec().ranges().equals(KeyRanges.ALL))
+        .mapToLong(backup -> backup.getCheckpoint().findCheckpointTs().orElse(0))
+        .max()
+        .orElse(0);
+  }
+
   /** Leaves a running task under each name, and changes nothing afterward. */
   public void stopOperator() {
     NAMES.forEach(this::startTask);

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.TransactionStatus;
 import java.util.HashMap;
@@ -97,6 +98,14 @@ public final class CommitHistory {
         readTs,
         value,
         expected);
+  }
+
+  /** Returns the writes of a published period, ordered by key, and then oldest first. */
+  public List<Change> listWrites(KeyRanges ranges, long afterTs, long untilTs) {
+    return KEYS.stream()
+        .filter(ranges::contains)
+        .flatMap(key -> sealKey(key, untilTs).tailMap(afterTs, false).values().stream())
+        .toList();
   }
 
   /** Returns the writes to {@code key} up to {@code timestamp}, and forbids any further ones. */

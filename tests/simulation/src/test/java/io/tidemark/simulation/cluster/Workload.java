@@ -12,14 +12,24 @@ public final class Workload {
   private final Cluster cluster;
   private boolean isRunning = true;
 
-  public Workload(Environment environment, Cluster cluster, CommitHistory history) {
+  private Workload(Environment environment, Cluster cluster) {
     this.environment = environment;
     this.cluster = cluster;
+  }
+
+  public Workload(Environment environment, Cluster cluster, CommitHistory history) {
+    this(environment, cluster);
     repeatWhileRunning(
         100 + environment.drawInt(300),
         () -> new ClientTransaction(environment, cluster, history).startCommit());
     repeatWhileRunning(100, this::readKey);
     repeatWhileRunning(200 + environment.drawInt(800), this::changeRegions);
+  }
+
+  public static Workload startRegionChanges(Environment environment, Cluster cluster) {
+    var workload = new Workload(environment, cluster);
+    workload.repeatWhileRunning(200 + environment.drawInt(800), workload::changeRegions);
+    return workload;
   }
 
   public void stopWorkload() {
