@@ -59,7 +59,7 @@ class StandbyWorkersTest extends MaintenanceFixture {
   }
 
   @Test
-  void keepsItsProofAndTheStoredLocksWhenAWorkerStops() {
+  void keepsItsProofWhenAWorkerStops() {
     source.runWorkload(5, 2);
     List<String> oldNames = source.listNames(source.layout.getLogDirectory());
     OpenLock lock = source.highGroup.lockKey("secondary", VALUE);
