@@ -178,6 +178,7 @@ The other entries follow by topic.
 - [A node's resident memory](node-memory.md)
 - [Clients send just before the node's entry](scheduled-sends.md)
 - [Sorted row buffers, a row cache, and followers that apply in batches](row-buffer.md)
+- [Fewer thread switches and Raft messages for a write](thread-handoffs.md)
 - [Blind writers share the lock of a hot key](shared-locks.md)
 - [Why a lost zone halved the throughput](lost-zone-throughput.md)
 - [A live client's locks no longer expire](live-client-locks.md)
