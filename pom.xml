@@ -26,6 +26,8 @@
     <module>backup/storage-file</module>
     <module>backup/archive</module>
     <module>backup/storage-s3</module>
+    <module>backup/storage-azure</module>
+    <module>backup/storage-gcs</module>
     <module>backup/agent</module>
     <module>backup/sidecar</module>
     <module>backup/coordinator</module>
@@ -130,6 +132,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.auth</groupId>
+        <artifactId>google-auth-library-oauth2-http</artifactId>
+        <version>1.58.0</version>
       </dependency>
       <dependency>
         <groupId>com.google.crypto.tink</groupId>

@@ -69,6 +69,19 @@ select_mongodb() {
     install_conda_package "mongodb=$version" "$tools_directory/mongodb-$version"
 }
 
+# Puts Azurite, Microsoft's emulator of Blob Storage, on PATH, and installs it if necessary. Later
+# releases need a newer Node.js than 20.
+select_azurite() {
+  local version=3.35.0
+  local directory=$tools_directory/azurite-$version
+  export PATH=$directory/node_modules/.bin:$PATH:$tools_directory/nodejs/bin
+  command -v npm >/dev/null || install_conda_package nodejs=20 "$tools_directory/nodejs" || return 1
+  [[ -x $directory/node_modules/.bin/azurite-blob ]] && return
+  echo "Installing azurite@$version from npm into $directory..." >&2
+  npm install --prefix "$directory" --ignore-scripts --no-audit --no-fund --loglevel=error \
+    "azurite@$version" </dev/null >&2
+}
+
 # Sets native_directory to the native libraries of the JAR files in the directory $1, and extracts
 # them on first use. Fails if it cannot; each process then extracts them to its temporary directory.
 prepare_native_libraries() {

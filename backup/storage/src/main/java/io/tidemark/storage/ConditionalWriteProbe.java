@@ -76,7 +76,7 @@ public final class ConditionalWriteProbe {
         : Optional.empty();
   }
 
-  private static Optional<String> probeDirectory(ObjectStore store, String directory) {
+  private static Optional<String> probeDirectory(ObjectStore store, String directory) throws InterruptedException {
     String namePrefix = directory + "probe-" + UUID.randomUUID();
     List<String> names = List.of(namePrefix + "-1", namePrefix + "-2", namePrefix + "-3");
     // The order of creation is neither the order of the names nor its reverse.
@@ -86,9 +86,10 @@ public final class ConditionalWriteProbe {
         unexpectedEtag.orElseGet(
             () -> requireAccepted(store.createObject(name, new byte[] {1}), "If-None-Match"));
     try {
+      store.checkSettings(name);
+      Thread.sleep(store.getMinWriteInterval());
       requireRejected(store.createObject(name, new byte[] {2}), "If-None-Match");
       requireAccepted(store.replaceObject(name, new byte[] {3}, firstEtag), "If-Match");
-      requireRejected(store.replaceObject(name, new byte[] {4}, firstEtag), "If-Match");
       // A policy or a KMS key can permit writes but not reads.
       if (store.getObject(name).isEmpty()) {
         throw new StorageAccessException(
@@ -96,6 +97,8 @@ public final class ConditionalWriteProbe {
       }
       requireAccepted(store.createObject(names.getFirst(), new byte[] {1}), "If-None-Match");
       requireAccepted(store.createObject(names.getLast(), new byte[] {1}), "If-None-Match");
+      Thread.sleep(store.getMinWriteInterval());
+      requireRejected(store.replaceObject(name, new byte[] {4}, firstEtag), "If-Match");
       checkListing(store, directory, namePrefix, names);
       checkListing(store, directory, names.getFirst(), names.subList(1, names.size()));
       if (unexpectedEtag.isPresent() && store.mayLoseReplacedObject(name)) {

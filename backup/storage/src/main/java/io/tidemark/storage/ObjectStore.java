@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
  *
  * <p>Implementations are thread-safe, and every call returns within a bounded time. Reads and
  * listings see every accepted write. They retry, for a minute if they are throttled, and then throw
- * {@link UnavailableException}. A write is sent once and is never retried. Any call throws {@link
+ * {@link UnavailableException}. A write that may have been applied is never retried. Any call throws {@link
  * StorageAccessException} if storage refuses it for a reason that needs an operator.
  *
  * <p>An instance is one fixed handle: an open directory, or a client with one endpoint. All its
@@ -73,6 +74,21 @@ public interface ObjectStore extends AutoCloseable {
   default Optional<Instant> readTime(String directory) {
     return Optional.empty();
   }
+
+  /**
+   * Returns how long after an accepted write storage throttles the next write of the same name. A
+   * frequent writer waits that long.
+   */
+  default Duration getMinWriteInterval() {
+    return Duration.ZERO;
+  }
+
+  /**
+   * Inspects the bucket of the existing object {@code name}, before a new backup is stored in it.
+   *
+   * @throws io.tidemark.api.InvalidInputException if it has a setting that is not supported
+   */
+  default void checkSettings(String name) {}
 
   /** Writes an object durably if it does not exist. */
   WriteResult createObject(String name, byte[] content);

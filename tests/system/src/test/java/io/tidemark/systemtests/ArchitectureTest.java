@@ -109,10 +109,10 @@ class ArchitectureTest {
   static final ArchRule BACKUP_NAMES_NO_STORAGE_BACKEND =
       noClasses()
           .that()
-          .resideOutsideOfPackage("io.tidemark.(storage.s3|storage.file|launcher|testkit)..")
+          .resideOutsideOfPackage("io.tidemark.(storage.s3|storage.file|storage.azure|storage.gcs|launcher|testkit)..")
           .should()
           .dependOnClassesThat()
-          .resideInAPackage("io.tidemark.storage.(s3|file)..");
+          .resideInAPackage("io.tidemark.storage.(s3|file|azure|gcs)..");
 
   @ArchTest
   static final ArchRule ARGUMENT_PARSING_IS_ENCAPSULATED = restrictLibrary("picocli..", "cli");

@@ -124,11 +124,12 @@ final class CheckpointWriter {
 
   /**
    * The slower copy of a write arrives late. Storage that ignores its condition would let it create
-   * a deleted object again, so such storage gets a copy only of a slow write.
+   * a deleted object again, so such storage gets a copy only of a slow write. So does storage that
+   * would throttle every copy.
    */
   private WriteResult sendWrite(Supplier<WriteResult> write) {
     Runnable copyListener = () -> WRITES.labelValues("hedged").inc();
-    return isConditionEnforced
+    return isConditionEnforced && storage.get().store().getMinWriteInterval().isZero()
         ? writeDuplicator.sendRequest(write, WriteResult.Accepted.class::isInstance, copyListener)
         : writeHedger.sendRequest(write, copyListener);
   }

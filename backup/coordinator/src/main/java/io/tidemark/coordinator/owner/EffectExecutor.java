@@ -36,6 +36,7 @@ import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.storage.RequestDuplicator;
 import io.tidemark.storage.RequestHedger;
 import java.time.Duration;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -192,8 +193,13 @@ final class EffectExecutor implements AutoCloseable {
   }
 
   private TaskEvent writeCheckpoint(TaskEffect.WriteCheckpoint write) {
-    return writer.writeCheckpoint(
+    TaskEvent result = writer.writeCheckpoint(
         addClockSteps(write.transition()), () -> write.barrier().map(this::isCurrent).orElse(true));
+    Duration interval = storage.get().store().getMinWriteInterval();
+    if (result instanceof TaskEvent.WriteCompleted && interval.isPositive()) {
+      eventConsumer.accept(new TaskEvent.WritesLimited(interval));
+    }
+    return result;
   }
 
   /** A step is recorded before any later time is closed, so no published time lacks its step. */

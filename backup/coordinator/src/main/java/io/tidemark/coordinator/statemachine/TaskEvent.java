@@ -7,6 +7,7 @@ import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.RunUploads;
 import io.tidemark.registry.task.TaskRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,9 @@ public sealed interface TaskEvent {
    * removed.
    */
   record WriteCompleted(Checkpoint checkpoint) implements TaskEvent {}
+
+  /** Storage has just applied a write, and throttles another one within {@code duration}. */
+  record WritesLimited(Duration duration) implements TaskEvent {}
 
   /** The pending write was rejected, or its outcome is unknown. */
   record WriteFailed(String error) implements TaskEvent {}

@@ -80,6 +80,10 @@ public final class TaskStateMachine {
   private int rejectionCountAtLastWrite;
   private long lastWriteNanos;
 
+  /** The minimum is read only after this wait, so that the published one is current. */
+  private long nextPublishNanos;
+
+
   /** A suspended machine follows task commands, but publishes nothing. */
   public TaskStateMachine(
       TaskRecord task, Owner owner, String clusterId, boolean isSuspended, long nowNanos) {
@@ -94,6 +98,7 @@ public final class TaskStateMachine {
     dependencyRequest = new DependencyRequest(coverage, spec.ranges());
     pacer = new PublishPacer(spec.flushInterval());
     lastWriteNanos = nowNanos;
+    nextPublishNanos = nowNanos;
     feedbackSchedule = new FeedbackSchedule(nowNanos);
   }
 
@@ -197,6 +202,8 @@ public final class TaskStateMachine {
       }
       case TaskEvent.LogScanFailed(String error) -> logScans.recordFailure(error, nowNanos);
       case TaskEvent.WriteCompleted(Checkpoint checkpoint) -> recordStoredCheckpoint(checkpoint);
+      case TaskEvent.WritesLimited(Duration duration) ->
+          nextPublishNanos = nowNanos + duration.toNanos();
       case TaskEvent.WriteFailed(String error) -> write.recordFailure(error, nowNanos);
       case TaskEvent.HigherEpochFound(Owner storedOwner) -> {
         write.recordFailure(
@@ -363,7 +370,7 @@ public final class TaskStateMachine {
       return Optional.of(new WriteCheckpoint(change, Optional.empty()));
     }
     RejoinBarrier currentBarrier = barrier;
-    if (!isAdvancing(checkpoint) || currentBarrier == null || coverage.findFork().isPresent()) {
+    if (!isAdvancing(checkpoint) || currentBarrier == null || coverage.findFork().isPresent() || nowNanos - nextPublishNanos < 0) {
       return Optional.empty();
     }
     return selectPublish(checkpoint, currentBarrier, nowNanos)

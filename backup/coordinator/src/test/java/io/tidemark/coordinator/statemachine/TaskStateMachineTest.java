@@ -135,6 +135,22 @@ class TaskStateMachineTest {
   }
 
   @Test
+  void waitsForTheWriteLimitOfStorageAndThenPublishesTheNewestMinimum() {
+    startRunning(NO_BARRIER);
+    var _ = handleEvents(new TaskEvent.WritesLimited(Duration.ofMillis(900)));
+    var _ = reportSegments(createSegment(0, 0, 4));
+    assertThat(findObject("log/0")).isEmpty();
+
+    flushTs = Timestamps.plus(flushTs, Duration.ofMillis(800));
+    var _ = reportSegments(createSegment(0, 0, 4), createSegment(1, 4, 9));
+    assertThat(findObject("log/1")).isEmpty();
+    assertThat(advanceTime(Duration.ofMillis(899))).isEmpty();
+
+    var _ = completeWrite(advanceTime(Duration.ofMillis(1)));
+    assertThat(stored.findCheckpointTs()).hasValue(flushTs);
+  }
+
+  @Test
   void publishesNoTimeBeforeTheLastPageOfTheSnapshot() {
     var _ = claimCheckpoint();
     var _ =

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.StorageAccessException;
+import io.tidemark.storage.StorageRetries;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -13,23 +14,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Decides which failures of an S3 request are transient, and how long they are retried. */
 final class S3Failures {
-  private static final int BRIEF_ATTEMPT_COUNT = 6;
-
-  /** For small objects whose readers report an outage promptly: about 1.5 seconds of backoff. */
-  static final RetryPolicy BRIEF_RETRIES = createPolicy().withMaxAttempts(BRIEF_ATTEMPT_COUNT);
-
-  /**
-   * For bulk requests, which are retried for a minute while S3 throttles them. A parallel restore
-   * can exceed the request rate of a prefix, and S3 raises that rate only gradually. Another
-   * transient failure ends the retries only at a multiple of {@link #BRIEF_ATTEMPT_COUNT} attempts.
-   */
   static final RetryPolicy BULK_RETRIES =
-      createPolicy()
-          .withCondition(
-              (failure, attemptCount) ->
-                  isThrottling(failure.getCause())
-                      || (failure instanceof UnavailableException
-                          && attemptCount % BRIEF_ATTEMPT_COUNT != 0));
+      StorageRetries.createBulkPolicy(failure -> isThrottling(failure.getCause()));
 
   /** S3 can send status 200 before it has processed a request, and then an error as the body. */
   private static final Set<Integer> TRANSIENT_STATUS_CODES =
@@ -40,18 +26,6 @@ final class S3Failures {
       Set.of("RequestTimeout", "IncompleteBody", "BadDigest");
 
   private S3Failures() {}
-
-  /** An interrupt is reported as a transient failure, and the thread's flag stays set. */
-  @CanIgnoreReturnValue
-  static <T> T retryRequest(RetryPolicy retries, Supplier<T> request) {
-    try {
-      return retries.callWithRetries(request::get);
-    } catch (TidemarkException e) {
-      throw e.getCause() instanceof InterruptedException
-          ? new UnavailableException("interrupted while waiting to retry a request to S3", e)
-          : e;
-    }
-  }
 
   /** Every failure without a response from S3 is transient, including a refresh of credentials. */
   static TidemarkException translateFailure(String message, RuntimeException cause) {
@@ -75,11 +49,5 @@ final class S3Failures {
   private static boolean isThrottling(@Nullable Throwable failure) {
     return failure instanceof S3Exception response
         && (response.isThrottlingException() || hasErrorCode(response, "KMS.ThrottlingException"));
-  }
-
-  private static RetryPolicy createPolicy() {
-    return RetryPolicy.ofBackoff(Duration.ofMillis(50), Duration.ofSeconds(1))
-        .withJitter(0.5, 1.5)
-        .withTimeout(Duration.ofMinutes(1));
   }
 }

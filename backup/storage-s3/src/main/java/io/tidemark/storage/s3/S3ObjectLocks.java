@@ -4,6 +4,7 @@ import static io.tidemark.storage.s3.S3Failures.BULK_RETRIES;
 import static io.tidemark.storage.s3.S3Failures.hasErrorCode;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.storage.StorageRetries;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.storage.ObjectLocks;
 import io.tidemark.storage.ObjectLocks.DefaultLock;
@@ -196,7 +197,7 @@ final class S3ObjectLocks implements ObjectLocks {
   }
 
   private <T> T sendRequest(String operation, String name, Supplier<T> request) {
-    return S3Failures.retryRequest(
+    return StorageRetries.retryRequest(
         BULK_RETRIES,
         () -> {
           try {

@@ -1,7 +1,7 @@
 package io.tidemark.storage.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.tidemark.storage.s3.S3Failures.BRIEF_RETRIES;
+import static io.tidemark.storage.StorageRetries.BRIEF_RETRIES;
 import static io.tidemark.storage.s3.S3Failures.BULK_RETRIES;
 import static io.tidemark.storage.s3.S3Failures.hasErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,8 +15,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
+import io.tidemark.storage.StorageRetries;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.concurrent.RetryPolicy;
+import io.tidemark.storage.ListingOrder;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import io.tidemark.storage.ObjectSummary;
@@ -159,7 +161,7 @@ final class S3ObjectStore implements ObjectStore {
   private Optional<StoredObject> download(
       String name, GetObjectRequest.Builder builder, RetryPolicy retries) {
     GetObjectRequest request = builder.bucket(bucket).key(prefix + name).build();
-    return S3Failures.retryRequest(
+    return StorageRetries.retryRequest(
         retries, () -> sendRequest("read", name, () -> fetchObject(request)));
   }
 
@@ -201,7 +203,7 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public boolean mayLoseReplacedObject(String name) {
     var protection = new OverwriteProtection(client, bucket);
-    return !S3Failures.retryRequest(
+    return !StorageRetries.retryRequest(
         BRIEF_RETRIES,
         () -> sendRequest("inspect", name, () -> protection.isProtected(prefix + name)));
   }
@@ -288,7 +290,7 @@ final class S3ObjectStore implements ObjectStore {
     if (startAfter.compareTo(directory) > 0) {
       request.startAfter(prefix + startAfter);
     }
-    var previousName = new AtomicReference<>(startAfter);
+    var order = new ListingOrder(getUrl(), startAfter);
     return listPages(directory, request)
         .flatMap(
             page -> {
@@ -301,21 +303,9 @@ final class S3ObjectStore implements ObjectStore {
                               new ObjectSummary(
                                   toName(object.key()), object.size(), object.lastModified()))
                       .toList();
-              // The whole page is checked first, because a caller may stop at its first object.
-              objects.forEach(
-                  object -> checkOrder(previousName.getAndSet(object.name()), object.name()));
+              order.checkPage(objects);
               return objects.stream();
             });
-  }
-
-  /** S3 orders keys by their UTF-8 bytes. */
-  private void checkOrder(String previousName, String name) {
-    if (Arrays.compareUnsigned(previousName.getBytes(UTF_8), name.getBytes(UTF_8)) >= 0) {
-      throw new StorageAccessException(
-          "storage does not list objects in name order: s3://%s/%s has %s after %s; copy its objects to a directory or to supported storage"
-              .formatted(bucket, prefix, name, previousName),
-          null);
-    }
   }
 
   @Override
@@ -385,7 +375,7 @@ final class S3ObjectStore implements ObjectStore {
               return endOfData();
             }
             T page =
-                S3Failures.retryRequest(
+                StorageRetries.retryRequest(
                     BULK_RETRIES, () -> sendRequest("list", directory, fetchNextPage));
             hasNextPage = isTruncated.test(page);
             return page;
@@ -398,7 +388,7 @@ final class S3ObjectStore implements ObjectStore {
     for (List<String> batch : Iterables.partition(names, MAX_KEYS_PER_DELETE)) {
       // In a versioned bucket, each repetition of a key would add a delete marker.
       Set<String> remainingKeys = new LinkedHashSet<>(Lists.transform(batch, prefix::concat));
-      S3Failures.retryRequest(BULK_RETRIES, () -> deleteKeys(remainingKeys));
+      StorageRetries.retryRequest(BULK_RETRIES, () -> deleteKeys(remainingKeys));
     }
   }
 

@@ -70,7 +70,7 @@ class StorageUrlTest {
         "",
         "/mnt",
         "file://relative",
-        "gs://backups",
+        "ftp://backups",
         "s3://",
         "s3://backups--use1-az4--x-s3/prod",
         "s3://access-point--use1-az4--xa-s3/prod",

@@ -43,7 +43,7 @@ final class TaskStartCommand extends NamedTaskCommand {
       required = true,
       paramLabel = "URL",
       description =
-          "s3://BUCKET/PREFIX, or file:///DIRECTORY on a file system that all servers share. Repeat it for up to three destinations, each a whole backup.")
+          "s3://BUCKET/PREFIX, azure://CONTAINER/PREFIX, gs://BUCKET/PREFIX, or file:///DIRECTORY on a file system that all servers share. Repeat it for up to three destinations, each a whole backup.")
   private List<String> storageUrls;
 
   @Option(
