@@ -28,6 +28,7 @@
     <module>backup/storage-s3</module>
     <module>backup/storage-azure</module>
     <module>backup/storage-gcs</module>
+    <module>backup/kms</module>
     <module>backup/agent</module>
     <module>backup/sidecar</module>
     <module>backup/coordinator</module>

@@ -69,6 +69,12 @@ select_mongodb() {
     install_conda_package "mongodb=$version" "$tools_directory/mongodb-$version"
 }
 
+# Puts Vault on PATH for the tests of wrapped keysets, and installs it if necessary.
+select_vault() {
+  export PATH=$PATH:$tools_directory/vault/bin
+  command -v vault >/dev/null || install_conda_package vault "$tools_directory/vault"
+}
+
 # Puts Azurite, Microsoft's emulator of Blob Storage, on PATH, and installs it if necessary. Later
 # releases need a newer Node.js than 20.
 select_azurite() {

@@ -47,6 +47,7 @@ import java.util.function.Function;
 public final class Coordinator implements AutoCloseable {
   private static final Duration STATUS_READ_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration WARM_UP_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration KEYSET_INTERVAL = Duration.ofSeconds(5);
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CLOCK_STEP_INTERVAL = Duration.ofSeconds(1);
 
@@ -60,6 +61,7 @@ public final class Coordinator implements AutoCloseable {
   private final PeriodicTask warmUpTask;
   private final PeriodicTask clockStepTask;
   private final PeriodicTask restartTask;
+  private final PeriodicTask keysetTask;
 
   /** Adds the role's services to {@code server}, and joins the election. */
   private Coordinator(ServerContext server, CoordinatorContext context) {
@@ -109,6 +111,11 @@ public final class Coordinator implements AutoCloseable {
                 context.sourceStore(),
                 context.getRegistry()::getCachedState,
                 context.storages()));
+    keysetTask =
+        PeriodicTask.start(
+            "preload-keysets",
+            KEYSET_INTERVAL,
+            new KeysetPreloader(context.getRegistry()::getCachedState));
     var restarter = new TaskRestarter(context, heapMonitor);
     restartTask =
         PeriodicTask.start(
@@ -171,6 +178,7 @@ public final class Coordinator implements AutoCloseable {
     warmUpTask.close();
     clockStepTask.close();
     restartTask.close();
+    keysetTask.close();
     PrometheusRegistry.defaultRegistry.unregister(taskMetrics);
     PrometheusRegistry.defaultRegistry.unregister(standbyMetrics);
     statusMonitor.close();

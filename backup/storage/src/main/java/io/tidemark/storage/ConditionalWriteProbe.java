@@ -76,7 +76,8 @@ public final class ConditionalWriteProbe {
         : Optional.empty();
   }
 
-  private static Optional<String> probeDirectory(ObjectStore store, String directory) throws InterruptedException {
+  private static Optional<String> probeDirectory(ObjectStore store, String directory)
+      throws InterruptedException {
     String namePrefix = directory + "probe-" + UUID.randomUUID();
     List<String> names = List.of(namePrefix + "-1", namePrefix + "-2", namePrefix + "-3");
     // The order of creation is neither the order of the names nor its reverse.

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  *
  * <p>Implementations are thread-safe, and every call returns within a bounded time. Reads and
  * listings see every accepted write. They retry, for a minute if they are throttled, and then throw
- * {@link UnavailableException}. A write that may have been applied is never retried. Any call throws {@link
- * StorageAccessException} if storage refuses it for a reason that needs an operator.
+ * {@link UnavailableException}. A write that may have been applied is never retried. Any call
+ * throws {@link StorageAccessException} if storage refuses it for a reason that needs an operator.
  *
  * <p>An instance is one fixed handle: an open directory, or a client with one endpoint. All its
  * calls address the same location, which it never creates. If the URL comes to lead elsewhere, its

@@ -103,13 +103,14 @@ class ArchitectureTest {
 
   @ArchTest
   static final ArchRule S3_IS_ENCAPSULATED =
-      restrictLibrary("software.amazon..", "storage.s3|launcher|testkit");
+      restrictLibrary("software.amazon..", "storage.s3|kms|launcher|testkit");
 
   @ArchTest
   static final ArchRule BACKUP_NAMES_NO_STORAGE_BACKEND =
       noClasses()
           .that()
-          .resideOutsideOfPackage("io.tidemark.(storage.s3|storage.file|storage.azure|storage.gcs|launcher|testkit)..")
+          .resideOutsideOfPackage(
+              "io.tidemark.(storage.s3|storage.file|storage.azure|storage.gcs|launcher|testkit)..")
           .should()
           .dependOnClassesThat()
           .resideInAPackage("io.tidemark.storage.(s3|file|azure|gcs)..");

@@ -14,6 +14,7 @@ public interface Encryption {
    * null. The file is read again every few seconds, so a key rotation needs no restart.
    *
    * @throws KeysetException if the file is missing or is not an AEAD keyset
+   * @throws KeyServiceException if it is wrapped, and none of its key services opens it
    */
   static Encryption load(@Nullable Path keysetFile) {
     return keysetFile == null ? NONE : new KeysetEncryption(keysetFile);

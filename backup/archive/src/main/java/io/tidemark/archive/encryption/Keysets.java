@@ -1,5 +1,7 @@
 package io.tidemark.archive.encryption;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Throwables;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.JsonKeysetReader;
@@ -17,7 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.function.Consumer;
+import java.util.List;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -25,7 +27,7 @@ import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.databind.JsonNode;
 
-/** Creates, rotates and reads cleartext Tink JSON keyset files. */
+/** Creates, rotates and reads keyset files: cleartext Tink JSON, or a {@link WrappedKeyset}. */
 public final class Keysets {
   /** A plain AES-GCM key is safe for only 2^32 frames, which a large task writes within weeks. */
   private static final Parameters KEY_PARAMETERS =
@@ -44,31 +46,86 @@ public final class Keysets {
 
   private Keysets() {}
 
-  /**
-   * Writes a new keyset with one XAES-256-GCM key, readable by its owner only. Returns the key ID.
-   */
+  /** As {@link #createKeyset(Path, List)}, in clear. */
   @CanIgnoreReturnValue
   public static int createKeyset(Path keysetFile) {
+    return createKeyset(keysetFile, List.of());
+  }
+
+  /**
+   * Writes a new keyset with one XAES-256-GCM key, readable by its owner only. Returns the key ID.
+   *
+   * @param keyServiceUris the services that can each open the file; without any it is in clear
+   */
+  @CanIgnoreReturnValue
+  public static int createKeyset(Path keysetFile, List<String> keyServiceUris) {
     if (Files.exists(keysetFile)) {
       throw new InvalidInputException("keyset file " + keysetFile + " already exists");
     }
-    return addPrimaryKey(KeysetHandle.newBuilder(), json -> TextFiles.writeText(keysetFile, json));
+    try {
+      KeysetHandle keyset = addPrimaryKey(KeysetHandle.newBuilder());
+      TextFiles.writeText(
+          keysetFile,
+          keyServiceUris.isEmpty()
+              ? formatCleartext(keyset)
+              : WrappedKeyset.wrapKeyset(keyset, keyServiceUris).formatJson());
+      return keyset.getPrimary().getId();
+    } catch (GeneralSecurityException e) {
+      throw createWriteFailure(keysetFile, e);
+    }
   }
 
   /** Adds a new primary key and keeps the earlier keys for decryption. Returns the new key ID. */
   @CanIgnoreReturnValue
   public static int rotateKeyset(Path keysetFile) {
-    return addPrimaryKey(
-        KeysetHandle.newBuilder(readKeyset(keysetFile)),
-        json -> TextFiles.replaceText(keysetFile, json));
+    String json = readText(keysetFile);
+    try {
+      KeysetHandle keyset = addPrimaryKey(KeysetHandle.newBuilder(parseKeyset(keysetFile, json)));
+      TextFiles.replaceText(
+          keysetFile,
+          WrappedKeyset.isWrapped(json)
+              ? WrappedKeyset.parseJson(json).withKeyset(keyset).formatJson()
+              : formatCleartext(keyset));
+      return keyset.getPrimary().getId();
+    } catch (GeneralSecurityException e) {
+      throw createWriteFailure(keysetFile, e);
+    }
+  }
+
+  /** Wraps the same keys with exactly {@code keyServiceUris}. Returns the primary key's ID. */
+  @CanIgnoreReturnValue
+  public static int rewrapKeyset(Path keysetFile, List<String> keyServiceUris) {
+    checkArgument(!keyServiceUris.isEmpty(), "keyServiceUris is empty");
+    KeysetHandle keyset = readKeyset(keysetFile);
+    try {
+      TextFiles.replaceText(
+          keysetFile, WrappedKeyset.wrapKeyset(keyset, keyServiceUris).formatJson());
+      return keyset.getPrimary().getId();
+    } catch (GeneralSecurityException e) {
+      throw createWriteFailure(keysetFile, e);
+    }
   }
 
   static KeysetHandle readKeyset(Path keysetFile) {
-    String json;
+    return parseKeyset(keysetFile, readText(keysetFile));
+  }
+
+  private static String readText(Path keysetFile) {
     try {
-      json = TextFiles.readText(keysetFile);
+      return TextFiles.readText(keysetFile);
     } catch (InvalidInputException e) {
       throw new KeysetException("cannot read encryption keyset: " + e.getMessage());
+    }
+  }
+
+  private static KeysetHandle parseKeyset(Path keysetFile, String json) {
+    if (WrappedKeyset.isWrapped(json)) {
+      try {
+        return WrappedKeyset.parseJson(json).unwrapKeyset();
+      } catch (GeneralSecurityException e) {
+        throw new KeysetException(
+            "%s is not an intact wrapped keyset: %s".formatted(keysetFile, e.getMessage()));
+      }
     }
     try {
       return TinkJsonProtoKeysetFormat.parseKeyset(json, InsecureSecretKeyAccess.get());
@@ -117,20 +174,21 @@ public final class Keysets {
         .formatted(BASE64_TEXT.matcher(reason).replaceAll("..."));
   }
 
-  private static int addPrimaryKey(KeysetHandle.Builder builder, Consumer<String> jsonWriter) {
-    try {
-      KeysetHandle keyset =
-          builder
-              .addEntry(
-                  KeysetHandle.generateEntryFromParameters(KEY_PARAMETERS)
-                      .withRandomId()
-                      .makePrimary())
-              .build();
-      jsonWriter.accept(
-          TinkJsonProtoKeysetFormat.serializeKeyset(keyset, InsecureSecretKeyAccess.get()));
-      return keyset.getPrimary().getId();
-    } catch (GeneralSecurityException e) {
-      throw new TidemarkException("cannot add a key to the keyset: " + e.getMessage(), e);
-    }
+  private static KeysetHandle addPrimaryKey(KeysetHandle.Builder builder)
+      throws GeneralSecurityException {
+    return builder
+        .addEntry(
+            KeysetHandle.generateEntryFromParameters(KEY_PARAMETERS).withRandomId().makePrimary())
+        .build();
+  }
+
+  private static String formatCleartext(KeysetHandle keyset) throws GeneralSecurityException {
+    return TinkJsonProtoKeysetFormat.serializeKeyset(keyset, InsecureSecretKeyAccess.get());
+  }
+
+  private static TidemarkException createWriteFailure(
+      Path keysetFile, GeneralSecurityException cause) {
+    return new TidemarkException(
+        "cannot write keyset %s: %s".formatted(keysetFile, cause.getMessage()), cause);
   }
 }

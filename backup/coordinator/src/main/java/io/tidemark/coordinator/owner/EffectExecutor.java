@@ -36,7 +36,6 @@ import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.storage.RequestDuplicator;
 import io.tidemark.storage.RequestHedger;
 import java.time.Duration;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -193,8 +192,10 @@ final class EffectExecutor implements AutoCloseable {
   }
 
   private TaskEvent writeCheckpoint(TaskEffect.WriteCheckpoint write) {
-    TaskEvent result = writer.writeCheckpoint(
-        addClockSteps(write.transition()), () -> write.barrier().map(this::isCurrent).orElse(true));
+    TaskEvent result =
+        writer.writeCheckpoint(
+            addClockSteps(write.transition()),
+            () -> write.barrier().map(this::isCurrent).orElse(true));
     Duration interval = storage.get().store().getMinWriteInterval();
     if (result instanceof TaskEvent.WriteCompleted && interval.isPositive()) {
       eventConsumer.accept(new TaskEvent.WritesLimited(interval));

@@ -83,7 +83,6 @@ public final class TaskStateMachine {
   /** The minimum is read only after this wait, so that the published one is current. */
   private long nextPublishNanos;
 
-
   /** A suspended machine follows task commands, but publishes nothing. */
   public TaskStateMachine(
       TaskRecord task, Owner owner, String clusterId, boolean isSuspended, long nowNanos) {
@@ -370,7 +369,10 @@ public final class TaskStateMachine {
       return Optional.of(new WriteCheckpoint(change, Optional.empty()));
     }
     RejoinBarrier currentBarrier = barrier;
-    if (!isAdvancing(checkpoint) || currentBarrier == null || coverage.findFork().isPresent() || nowNanos - nextPublishNanos < 0) {
+    if (!isAdvancing(checkpoint)
+        || currentBarrier == null
+        || coverage.findFork().isPresent()
+        || nowNanos - nextPublishNanos < 0) {
       return Optional.empty();
     }
     return selectPublish(checkpoint, currentBarrier, nowNanos)

@@ -6,8 +6,11 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Successor;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
+import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.window.Succession;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.task.RegistryState;
@@ -16,12 +19,15 @@ import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -58,6 +64,9 @@ public final class SuccessorWatch implements AutoCloseable {
   private final Queue<StandbyStore.Fence> fences = new ConcurrentLinkedQueue<>();
   private final PeriodicTask pollTask;
 
+  /** The checks that have found a record of a successor, and need a key service to verify it. */
+  private final Set<TaskCheck> checksAwaitingKey = ConcurrentHashMap.newKeySet();
+
   /** The checks of the tasks that the cluster had at this node's start. */
   private final List<TaskCheck> firstChecks;
 
@@ -73,14 +82,17 @@ public final class SuccessorWatch implements AutoCloseable {
     pollTask = PeriodicTask.start("successor-watch", POLL_INTERVAL, this::pollTasks);
   }
 
-  /** Returns whether this node has looked for successors, or has timed out. Does no I/O. */
+  /**
+   * Returns whether this node has looked for successors, or has timed out. An outage of a key
+   * service has no timeout. Does no I/O.
+   */
   public boolean hasFinishedFirstCheck() {
     if (!hasStarted
         && (firstChecks.stream().allMatch(check -> check.hasRun)
             || sinceStart.elapsed().compareTo(FIRST_CHECK_TIMEOUT) > 0)) {
       hasStarted = true;
     }
-    return hasStarted;
+    return hasStarted && checksAwaitingKey.isEmpty();
   }
 
   /**
@@ -104,6 +116,8 @@ public final class SuccessorWatch implements AutoCloseable {
     List<TaskCheck> checks = updateChecks(registry.getCachedState());
     if (!checks.isEmpty() && drawPoll()) {
       checks.forEach(check -> check.startCheck(/* replicatesFence= */ true));
+    } else {
+      checksAwaitingKey.forEach(check -> check.startCheck(/* replicatesFence= */ false));
     }
   }
 
@@ -143,7 +157,8 @@ public final class SuccessorWatch implements AutoCloseable {
     final Semaphore idlePermit = new Semaphore(1);
     volatile boolean hasRun;
     volatile StandbyStore.@Nullable Fence fence;
-    private @Nullable Succession succession;
+    private @Nullable ObjectStore storage;
+    private @Nullable Encryption encryption;
     private boolean isReplicated;
 
     TaskCheck(TaskSpec spec) {
@@ -170,7 +185,8 @@ public final class SuccessorWatch implements AutoCloseable {
 
     private void runCheck(boolean replicatesFence) {
       if (fence == null) {
-        openSuccession().readSuccessor().ifPresent(this::addFence);
+        readSuccessor().ifPresent(this::addFence);
+        checksAwaitingKey.remove(this);
         hasRun = true;
       }
       StandbyStore.Fence found = fence;
@@ -185,16 +201,26 @@ public final class SuccessorWatch implements AutoCloseable {
       }
     }
 
-    private Succession openSuccession() {
-      if (succession == null) {
-        Encryption encryption = Encryption.load(spec.findKeysetFile().orElse(null));
-        succession =
-            new Succession(
-                ObjectStores.open(spec.storageUrl()),
-                new BackupLayout(spec.name(), spec.incarnation()),
-                encryption);
+    /** Only a checkpoint that names a successor needs the keyset. */
+    private Optional<Successor> readSuccessor() {
+      if (storage == null) {
+        storage = ObjectStores.open(spec.storageUrl());
       }
-      return succession;
+      var layout = new BackupLayout(spec.name(), spec.incarnation());
+      Checkpoint checkpoint = new BackupCatalog(storage).readCheckpoint(layout);
+      if (checkpoint.lifecycle().successor().isEmpty()) {
+        return Optional.empty();
+      }
+      if (encryption == null) {
+        checksAwaitingKey.add(this);
+        try {
+          encryption = Encryption.load(spec.findKeysetFile().orElse(null));
+        } catch (KeysetException e) {
+          checksAwaitingKey.remove(this);
+          throw e;
+        }
+      }
+      return new Succession(storage, layout, encryption).findSuccessor(checkpoint);
     }
 
     private void addFence(Successor successor) {
@@ -210,14 +236,15 @@ public final class SuccessorWatch implements AutoCloseable {
       if (isIdle) {
         closeStorage();
         fences.remove(fence);
+        checksAwaitingKey.remove(this);
       }
       return isIdle;
     }
 
     private void closeStorage() {
-      if (succession != null) {
-        succession.store().close();
-        succession = null;
+      if (storage != null) {
+        storage.close();
+        storage = null;
       }
     }
   }

@@ -48,7 +48,8 @@ record AzureAccount(String endpoint, UnaryOperator<RestRequest> signer) {
     if (connectionString.isBlank()) {
       settings.put("AccountName", environment.getOrDefault("AZURE_STORAGE_ACCOUNT", ""));
       settings.put("AccountKey", environment.getOrDefault("AZURE_STORAGE_KEY", ""));
-      settings.put("SharedAccessSignature", environment.getOrDefault("AZURE_STORAGE_SAS_TOKEN", ""));
+      settings.put(
+          "SharedAccessSignature", environment.getOrDefault("AZURE_STORAGE_SAS_TOKEN", ""));
     }
     for (String field : Splitter.on(';').trimResults().omitEmptyStrings().split(connectionString)) {
       List<String> parts = Splitter.on('=').limit(2).splitToList(field);
@@ -84,7 +85,8 @@ record AzureAccount(String endpoint, UnaryOperator<RestRequest> signer) {
   private static String requireAccountName(Map<String, String> settings) {
     String name = settings.getOrDefault("AccountName", "");
     if (!name.matches("[a-z0-9]{3,24}")) {
-      throw createFailure("the account name is missing, or is not 3 to 24 lower-case letters and digits");
+      throw createFailure(
+          "the account name is missing, or is not 3 to 24 lower-case letters and digits");
     }
     return name;
   }

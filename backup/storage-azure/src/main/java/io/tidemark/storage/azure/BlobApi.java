@@ -70,13 +70,20 @@ record BlobApi(AzureAccount account, String container) implements RestApi {
         "GET",
         "",
         Map.of(
-            "restype", "container",
-            "comp", "list",
-            "maxresults", PAGE_SIZE,
-            "prefix", query.prefix(),
-            "delimiter", query.delimiter(),
-            "marker", query.pageToken(),
-            "startFrom", query.pageToken().isEmpty() ? query.startKey() : ""),
+            "restype",
+            "container",
+            "comp",
+            "list",
+            "maxresults",
+            PAGE_SIZE,
+            "prefix",
+            query.prefix(),
+            "delimiter",
+            query.delimiter(),
+            "marker",
+            query.pageToken(),
+            "startFrom",
+            query.pageToken().isEmpty() ? query.startKey() : ""),
         List.of());
   }
 

@@ -92,7 +92,14 @@ class AzureBehaviorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,none", "201,none", "400,Md5Mismatch", "429,none", "500,OperationTimedOut", "503,ServerBusy"})
+  @CsvSource({
+    "0,none",
+    "201,none",
+    "400,Md5Mismatch",
+    "429,none",
+    "500,OperationTimedOut",
+    "503,ServerBusy"
+  })
   void writeWithAnUnknownOutcomeIsSentOnce(int statusCode, String errorCode) {
     responses.add(Response.ofError(statusCode, errorCode));
 
@@ -141,11 +148,15 @@ class AzureBehaviorTest {
   void refusesAWholeObjectAsTheResponseToARange() {
     responses.add(new Response(200, Map.of(), "ab"));
 
-    assertThatThrownBy(() -> store.getRange("a", 1, 5)).hasMessageContaining("ignores the requested range");
+    assertThatThrownBy(() -> store.getRange("a", 1, 5))
+        .hasMessageContaining("ignores the requested range");
   }
 
   @ParameterizedTest
-  @CsvSource({"x-ms-is-hns-enabled,true,hierarchical namespace", "x-ms-version-id,2026-01-01,blob versioning"})
+  @CsvSource({
+    "x-ms-is-hns-enabled,true,hierarchical namespace",
+    "x-ms-version-id,2026-01-01,blob versioning"
+  })
   void probeRefusesAnUnsupportedAccountAndDeletesItsObject(
       String header, String value, String expectedMessage) {
     responses.add(new Response(201, Map.of("etag", "\"1\""), ""));

@@ -72,7 +72,8 @@ public final class AzuriteServer implements AutoCloseable {
   public Map<String, String> getEnvironment() {
     return Map.of(
         "AZURE_STORAGE_CONNECTION_STRING",
-        "AccountName=%s;AccountKey=%s;BlobEndpoint=%s;".formatted(ACCOUNT_NAME, accountKey, endpoint));
+        "AccountName=%s;AccountKey=%s;BlobEndpoint=%s;"
+            .formatted(ACCOUNT_NAME, accountKey, endpoint));
   }
 
   public void createContainer(String name) throws IOException, InterruptedException {

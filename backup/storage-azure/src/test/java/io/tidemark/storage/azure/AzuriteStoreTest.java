@@ -58,7 +58,8 @@ class AzuriteStoreTest extends ObjectStoreContract {
     return openStore(
         CONTAINER,
         Map.of(
-            "AZURE_STORAGE_CONNECTION_STRING", "BlobEndpoint=" + server.getEndpoint() + ";" + fields));
+            "AZURE_STORAGE_CONNECTION_STRING",
+            "BlobEndpoint=" + server.getEndpoint() + ";" + fields));
   }
 
   @Test
@@ -146,18 +147,34 @@ class AzuriteStoreTest extends ObjectStoreContract {
     String version = "2019-12-12";
     String text =
         String.join(
-            "\n", AzuriteServer.ACCOUNT_NAME, permissions, "b", "sco", "", expiry, "", "", version, "");
+            "\n",
+            AzuriteServer.ACCOUNT_NAME,
+            permissions,
+            "b",
+            "sco",
+            "",
+            expiry,
+            "",
+            "",
+            version,
+            "");
     byte[] signature =
         Hashing.hmacSha256(Base64.getDecoder().decode(server.getAccountKey()))
             .hashString(text, UTF_8)
             .asBytes();
     return RestRequest.formatQuery(
         Map.of(
-            "sv", version,
-            "ss", "b",
-            "srt", "sco",
-            "sp", permissions,
-            "se", expiry,
-            "sig", Base64.getEncoder().encodeToString(signature)));
+            "sv",
+            version,
+            "ss",
+            "b",
+            "srt",
+            "sco",
+            "sp",
+            permissions,
+            "se",
+            expiry,
+            "sig",
+            Base64.getEncoder().encodeToString(signature)));
   }
 }

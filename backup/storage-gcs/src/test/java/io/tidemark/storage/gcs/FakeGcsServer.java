@@ -132,7 +132,8 @@ public final class FakeGcsServer implements AutoCloseable {
     }
   }
 
-  private synchronized Response applyRequest(HttpExchange exchange, byte[] body, boolean isDamaged) {
+  private synchronized Response applyRequest(
+      HttpExchange exchange, byte[] body, boolean isDamaged) {
     Matcher path = PATH.matcher(exchange.getRequestURI().getRawPath());
     if (!path.matches()) {
       return Response.ofText(404, "Not Found");
@@ -146,7 +147,9 @@ public final class FakeGcsServer implements AutoCloseable {
             value -> URLDecoder.decode(value, UTF_8));
     if (!path.group("bucket").equals(BUCKET)) {
       String message = "The specified bucket does not exist.";
-      return query.containsKey("alt") ? Response.ofText(404, message) : Response.ofError(404, message);
+      return query.containsKey("alt")
+          ? Response.ofText(404, message)
+          : Response.ofError(404, message);
     }
     String name = URLDecoder.decode(Objects.toString(path.group("name"), ""), UTF_8);
     String kind = path.group("upload") != null ? "upload" : name.isEmpty() ? "bucket" : "object";
@@ -154,18 +157,19 @@ public final class FakeGcsServer implements AutoCloseable {
     if (!PARAMETERS.getOrDefault(operation, Set.of()).containsAll(query.keySet())) {
       return Response.ofError(400, "Invalid parameter in " + exchange.getRequestURI());
     }
-    return switch ((operation + " " + query.getOrDefault("uploadType", query.getOrDefault("alt", ""))).strip()) {
+    return switch ((operation
+            + " "
+            + query.getOrDefault("uploadType", query.getOrDefault("alt", "")))
+        .strip()) {
       case "POST upload multipart" ->
           insertObject(
               exchange.getRequestHeaders().getFirst("Content-Type"),
               body,
               Long.parseLong(query.get("ifGenerationMatch")),
               isDamaged);
-      case "GET object media" ->
-          readObject(name, exchange.getRequestHeaders().getFirst("Range"));
+      case "GET object media" -> readObject(name, exchange.getRequestHeaders().getFirst("Range"));
       case "DELETE object" -> deleteObject(name);
-      case "GET bucket" ->
-          listObjects(query);
+      case "GET bucket" -> listObjects(query);
       default -> Response.ofError(400, "Invalid request " + exchange.getRequestURI());
     };
   }
@@ -174,7 +178,9 @@ public final class FakeGcsServer implements AutoCloseable {
       String contentType, byte[] body, long expectedGeneration, boolean isDamaged) {
     String delimiter = "\r\n--" + contentType.replace("multipart/related; boundary=", "");
     List<String> parts = Splitter.on(delimiter).splitToList("\r\n" + new String(body, ISO_8859_1));
-    if (parts.size() != 4 || !parts.getLast().startsWith("--") || !parts.get(1).contains("application/json")) {
+    if (parts.size() != 4
+        || !parts.getLast().startsWith("--")
+        || !parts.get(1).contains("application/json")) {
       return Response.ofError(400, "Invalid multipart request");
     }
     JsonNode metadata = Json.MAPPER.readTree(removeHeaders(parts.get(1)));
@@ -191,10 +197,12 @@ public final class FakeGcsServer implements AutoCloseable {
     String name = metadata.required("name").asString();
     if (isThrottled(name)) {
       throttledUploadCount.incrementAndGet();
-      return Response.ofError(429, "The object exceeded the rate limit for object mutation operations");
+      return Response.ofError(
+          429, "The object exceeded the rate limit for object mutation operations");
     }
     if (expectedGeneration != (objects.containsKey(name) ? objects.get(name).generation() : 0)) {
-      return Response.ofError(412, "At least one of the pre-conditions you specified did not hold.");
+      return Response.ofError(
+          412, "At least one of the pre-conditions you specified did not hold.");
     }
     var version = new StoredVersion(content, ++lastGeneration, Instant.now());
     objects.put(name, version);
@@ -244,7 +252,8 @@ public final class FakeGcsServer implements AutoCloseable {
       return Response.ofError(404, "No such object: " + BUCKET + "/" + name);
     }
     if (isThrottled(name)) {
-      return Response.ofError(429, "The object exceeded the rate limit for object mutation operations");
+      return Response.ofError(
+          429, "The object exceeded the rate limit for object mutation operations");
     }
     objects.remove(name);
     changeNanosByName.put(name, System.nanoTime());

@@ -1,14 +1,11 @@
 package io.tidemark.storage.s3;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.StorageAccessException;
 import io.tidemark.storage.StorageRetries;
-import java.time.Duration;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 

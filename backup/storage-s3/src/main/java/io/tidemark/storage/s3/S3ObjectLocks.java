@@ -4,11 +4,11 @@ import static io.tidemark.storage.s3.S3Failures.BULK_RETRIES;
 import static io.tidemark.storage.s3.S3Failures.hasErrorCode;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.storage.StorageRetries;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.storage.ObjectLocks;
 import io.tidemark.storage.ObjectLocks.DefaultLock;
 import io.tidemark.storage.ObjectLocks.ObjectVersion;
+import io.tidemark.storage.StorageRetries;
 import io.tidemark.storage.StorageUrl;
 import java.io.UncheckedIOException;
 import java.time.Duration;

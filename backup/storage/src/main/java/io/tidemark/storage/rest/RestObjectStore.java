@@ -283,7 +283,8 @@ public final class RestObjectStore implements ObjectStore {
   private TidemarkException createFailure(RestResponse response) {
     int statusCode = response.statusCode();
     String detail = CharMatcher.whitespace().trimAndCollapseFrom(api.describeError(response), ' ');
-    String message = "status " + statusCode + ": " + Ascii.truncate(detail, MAX_ERROR_LENGTH, "...");
+    String message =
+        "status " + statusCode + ": " + Ascii.truncate(detail, MAX_ERROR_LENGTH, "...");
     if (THROTTLING_STATUS_CODES.contains(statusCode)) {
       return new ThrottlingException(message, statusCode);
     }

@@ -63,7 +63,8 @@ final class BackupCopyCommand extends BaseCommand {
       names = "--destination",
       required = true,
       paramLabel = "URL",
-      description = "The storage of the copy: s3://BUCKET/PREFIX, azure://CONTAINER/PREFIX, gs://BUCKET/PREFIX or file:///DIRECTORY.")
+      description =
+          "The storage of the copy: s3://BUCKET/PREFIX, azure://CONTAINER/PREFIX, gs://BUCKET/PREFIX or file:///DIRECTORY.")
   private String destinationUrl;
 
   @Option(

@@ -74,7 +74,8 @@ final class BackupStartCommand extends BaseCommand {
       names = "--storage",
       required = true,
       paramLabel = "URL",
-      description = "s3://BUCKET/PREFIX, azure://CONTAINER/PREFIX, gs://BUCKET/PREFIX or file:///DIRECTORY.")
+      description =
+          "s3://BUCKET/PREFIX, azure://CONTAINER/PREFIX, gs://BUCKET/PREFIX or file:///DIRECTORY.")
   private String storageUrl;
 
   @Option(names = "--task", required = true, paramLabel = "NAME", description = "The backup task.")

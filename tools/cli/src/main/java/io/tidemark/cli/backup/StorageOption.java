@@ -30,7 +30,8 @@ public class StorageOption {
       names = "--storage",
       required = true,
       paramLabel = "URL",
-      description = "The backup storage: s3://BUCKET/PREFIX, azure://CONTAINER/PREFIX, gs://BUCKET/PREFIX or file:///DIRECTORY.")
+      description =
+          "The backup storage: s3://BUCKET/PREFIX, azure://CONTAINER/PREFIX, gs://BUCKET/PREFIX or file:///DIRECTORY.")
   private List<String> storageUrls;
 
   /** Set by a command that takes several storages, once it has chosen one. */

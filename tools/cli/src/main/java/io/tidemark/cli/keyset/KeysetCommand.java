@@ -17,11 +17,15 @@ import picocli.CommandLine.Command;
     subcommands = {
       KeysetCreateCommand.class,
       KeysetRotateCommand.class,
+      KeysetRewrapCommand.class,
       KeysetAddCommand.class,
       KeysetListCommand.class,
       KeysetRetireCommand.class
     })
 public final class KeysetCommand {
+  static final String KMS_HELP =
+      "A key that wraps the keyset: aws-kms://KEY_ARN or hcvault://HOST:PORT/transit/keys/NAME. Repeatable; any one of them opens the file.";
+
   record Result(Path keysetFile, long primaryKeyId) {
     static Result of(Path keysetFile, int keyId) {
       return new Result(keysetFile.toAbsolutePath(), Integer.toUnsignedLong(keyId));
