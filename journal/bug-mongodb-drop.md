@@ -33,4 +33,6 @@ The document's fields are internal to MongoDB, so run that test for each new rel
 
 **A wrong guess.** `moveCollection` took 33 s, which looked like load. The server waits 30 s before it first asks for the remaining time, unless `reshardingDelayBeforeRemainingOperationTimeQueryMillis` is 0.
 
-**The hashed index.** `shardCollection` adds the index of a hashed shard key, and its option to skip that is behind a feature flag. The restore now drops that index again if the source lacked it.
+**Automatic indexes.** `shardCollection` adds the index of a hashed shard key, and its option to skip that is behind a feature flag. The restore now drops that index again if the source lacked it.
+A model that tested the restore found two more indexes of that kind. The automatic index of a time series made the restore fail if the source had hidden or renamed it, so the restore drops it and builds the source's.
+And the routing table calls a shard key unique even after its unique index has been dropped, so `shardCollection` added that index and the target refused the source's duplicates. The restore now asks for uniqueness only if the index exists.

@@ -65,6 +65,7 @@ class MongoRestoreIT {
       runJson(router, "admin", "{shardCollection: 'hashed.unindexed', key: {key: 'hashed'}}");
       runJson(router, "hashed", "{insert: 'unindexed', documents: [{key: 1}, {key: 2}]}");
       runJson(router, "hashed", "{dropIndexes: 'unindexed', index: 'key_hashed'}");
+      changeAutomaticIndexes(router);
       getCollection(router, "large.blobs")
           .insertMany(
               IntStream.range(0, 60)
@@ -88,6 +89,24 @@ class MongoRestoreIT {
   @AfterAll
   static void stopTarget() throws IOException {
     target.close();
+  }
+
+  /** The server creates an index for a time series and for a shard key, which a user can change. */
+  private static void changeAutomaticIndexes(MongoClient router) {
+    runJson(router, "admin", "{shardCollection: 'changed.relaxed', key: {k: 1}, unique: true}");
+    for (String name : List.of("hidden", "dropped")) {
+      runJson(
+          router,
+          "changed",
+          "{create: '%s', timeseries: {timeField: 't', metaField: 'm'}}".formatted(name));
+    }
+    Stream.of(
+            "{createIndexes: 'relaxed', indexes: [{key: {k: 1, d: 1}, name: 'compound'}]}",
+            "{dropIndexes: 'relaxed', index: 'k_1'}",
+            "{insert: 'relaxed', documents: [{k: 1}, {k: 1}]}",
+            "{collMod: 'hidden', index: {name: 'm_1_t_1', hidden: true}}",
+            "{dropIndexes: 'dropped', index: 'm_1_t_1'}")
+        .forEach(command -> runJson(router, "changed", command));
   }
 
   private static void fillDatabase(MongoClient router, String database) {
@@ -293,6 +312,26 @@ class MongoRestoreIT {
       assertThat(getCollection(router, "hashed.unindexed").countDocuments()).isEqualTo(2);
     } finally {
       router.getDatabase("hashed").drop();
+    }
+  }
+
+  @Test
+  void keepsTheChangesOfAutomaticIndexes() {
+    MongoClient router = target.getRouter();
+    try {
+      runRestore(target.getRouterUrl(), "--to=%s --namespace=changed.*".formatted(clusterTime))
+          .checkSuccess();
+
+      assertThat(getCollection(router, "changed.relaxed").countDocuments()).isEqualTo(2);
+      assertThat(getCollection(router, "changed.relaxed").listIndexes())
+          .extracting(index -> index.getString("name"))
+          .containsExactlyInAnyOrder("_id_", "compound");
+      assertThat(getCollection(router, "changed.hidden").listIndexes())
+          .extracting(index -> index.getString("name") + " " + index.get("hidden"))
+          .containsExactly("m_1_t_1 true");
+      assertThat(getCollection(router, "changed.dropped").listIndexes()).isEmpty();
+    } finally {
+      router.getDatabase("changed").drop();
     }
   }
 

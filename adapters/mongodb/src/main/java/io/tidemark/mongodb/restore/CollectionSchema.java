@@ -13,8 +13,10 @@ import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonMaxKey;
+import org.bson.BsonNumber;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates one collection in the target, with its options, shard key and indexes. Each step is
@@ -50,6 +52,12 @@ record CollectionSchema(TargetClient target, StoredCollection collection) {
     BsonDocument command = createDocument("create", collection.getName());
     command.putAll(options);
     target.runWrite(collection.getDatabase(), command);
+    if (collection.isTimeSeries()) {
+      // The server adds an index, which the source can have changed or dropped.
+      target.runWrite(
+          collection.getDatabase(),
+          createDocument("dropIndexes", collection.getName(), "index", "*"));
+    }
     ChunkMap chunks = collection.chunks();
     if (chunks != null && !shardNames.isEmpty()) {
       // Otherwise the server adds an index with a name of its own.
@@ -65,7 +73,7 @@ record CollectionSchema(TargetClient target, StoredCollection collection) {
               "key",
               chunks.getKeyPattern(),
               "unique",
-              chunks.isUnique(),
+              chunks.isUnique() && hasUniqueIndex(chunks.getKeyPattern()),
               "collation",
               SIMPLE_COLLATION));
       if (!chunks.hasHashedPrefix()) {
@@ -73,6 +81,24 @@ record CollectionSchema(TargetClient target, StoredCollection collection) {
       }
       dropAddedIndex(chunks.getKeyPattern());
     }
+  }
+
+  /** The routing table still calls a shard key unique after its unique index has been dropped. */
+  private boolean hasUniqueIndex(BsonDocument keyPattern) {
+    return collection.indexes().stream()
+        .filter(index -> supportsShardKey(index, keyPattern))
+        .anyMatch(
+            index ->
+                index.getDocument("key").size() == keyPattern.size()
+                    && isEnabled(index.get("unique"))
+                    && !isEnabled(index.get("sparse"))
+                    && !index.containsKey("partialFilterExpression")
+                    && !index.containsKey("collation"));
+  }
+
+  private static boolean isEnabled(@Nullable BsonValue option) {
+    return BsonBoolean.TRUE.equals(option)
+        || (option instanceof BsonNumber number && number.doubleValue() != 0);
   }
 
   /** The source can have dropped the index of a hashed shard key, which sharding adds again. */
