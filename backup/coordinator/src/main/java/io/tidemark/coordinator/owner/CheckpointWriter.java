@@ -83,7 +83,7 @@ final class CheckpointWriter {
   private List<String> objectsBeforeLastWrite = List.of();
 
   /** False until the probe has answered. Reading it sends no request. */
-  private boolean isConditionEnforced;
+  private boolean mayDuplicateWrites;
 
   private long lastAppliedRevision;
   private final Stopwatch sinceLastWrite;
@@ -129,7 +129,7 @@ final class CheckpointWriter {
    */
   private WriteResult sendWrite(Supplier<WriteResult> write) {
     Runnable copyListener = () -> WRITES.labelValues("hedged").inc();
-    return isConditionEnforced && storage.get().store().getMinWriteInterval().isZero()
+    return mayDuplicateWrites
         ? writeDuplicator.sendRequest(write, WriteResult.Accepted.class::isInstance, copyListener)
         : writeHedger.sendRequest(write, copyListener);
   }
@@ -141,7 +141,7 @@ final class CheckpointWriter {
                 ConditionalWriteProbe.mayIgnoreConditions(
                     storage.get().store(), storage.get().getLayout().generateProbeName()),
             () -> {});
-    isConditionEnforced = !mayIgnore;
+    mayDuplicateWrites = !mayIgnore && storage.get().store().getMinWriteInterval().isZero();
     return mayIgnore;
   }
 
