@@ -21,7 +21,9 @@ import io.tidemark.restore.scan.FileScanner;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Futures;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.ChannelPool;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -46,6 +49,10 @@ import org.slf4j.LoggerFactory;
 final class WorkerPool implements FileScanner, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WorkerPool.class);
   private static final int SAMPLES_PER_WORKER = 2048;
+
+  /** A slow replica or a replaced connection costs one slice, and not the attempt. */
+  private static final RetryPolicy SLICE_RETRIES =
+      RetryPolicy.ofBackoff(Duration.ofMillis(250), Duration.ofSeconds(2)).withMaxAttempts(5);
 
   /** Builds the request for a slice, without the session and the workers, and has it sent. */
   interface SliceCaller {
@@ -67,6 +74,9 @@ final class WorkerPool implements FileScanner, AutoCloseable {
 
   /** The input of the workers' sorts that is not finished. */
   private volatile int inputIndex;
+
+  /** The number of times that all workers have been probed. */
+  private final AtomicLong probeCount = new AtomicLong();
 
   private WorkerPool(String sessionId, List<WorkerClient> workers) {
     this.sessionId = sessionId;
@@ -201,6 +211,7 @@ final class WorkerPool implements FileScanner, AutoCloseable {
               lostWorkers.add(worker);
             }
           });
+      probeCount.incrementAndGet();
       if (lostWorkers.size() < callWorkers.size()) {
         liveWorkers = callWorkers.stream().filter(worker -> !lostWorkers.contains(worker)).toList();
         for (WorkerClient worker : lostWorkers) {
@@ -291,7 +302,27 @@ final class WorkerPool implements FileScanner, AutoCloseable {
       WorkerClient worker, List<WorkerClient> callWorkers, LoadSliceRequest.Builder request) {
     request.setSessionId(sessionId);
     callWorkers.forEach(peer -> request.addWorkers(peer.getNode()));
-    return worker.callWorker(stub -> stub.loadSlice(request.build()));
+    return SLICE_RETRIES
+        .withCondition((failure, _) -> shouldRepeatLoad(failure, callWorkers))
+        .callWithRetries(() -> worker.callWorker(stub -> stub.loadSlice(request.build())));
+  }
+
+  /** A load cannot succeed once a worker is lost. Loads that fail together share one probe. */
+  private boolean shouldRepeatLoad(RuntimeException failure, List<WorkerClient> callWorkers) {
+    if (!(failure instanceof UnavailableException) || Thread.currentThread().isInterrupted()) {
+      return false;
+    }
+    long previousCount = probeCount.get();
+    synchronized (this) {
+      if (probeCount.get() == previousCount) {
+        var _ = removeLostWorkers(callWorkers);
+      }
+    }
+    if (liveWorkers.size() < callWorkers.size()) {
+      return false;
+    }
+    logger.warn("Loading a slice failed: {}", failure.getMessage());
+    return true;
   }
 
   /** After an {@link UnavailableException}, it lets the running loads end, to keep their work. */

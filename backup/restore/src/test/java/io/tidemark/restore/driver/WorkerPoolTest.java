@@ -77,6 +77,7 @@ class WorkerPoolTest {
   private final Multiset<String> fileReads = HashMultiset.create();
   private int callCount;
   private boolean isRepeatedReadDamaged;
+  private int remainingLoadFailures;
 
   @BeforeEach
   void startWorkers() {
@@ -130,6 +131,27 @@ class WorkerPoolTest {
           .hasSize(FILE_COUNT)
           .allMatch(read -> read.getCount() == (lostFiles.contains(read.getElement()) ? 2 : 1));
     }
+  }
+
+  @Test
+  void repeatsOnlyTheFailedLoadsIfNoWorkerIsLost() {
+    remainingLoadFailures = 4;
+
+    assertThat(runRestore()).containsExactlyInAnyOrderElementsOf(SLICES);
+
+    synchronized (this) {
+      assertThat(fileReads).hasSize(FILE_COUNT);
+      assertThat(-remainingLoadFailures).as("successful loads").isEqualTo(SLICES.size());
+    }
+  }
+
+  @Test
+  void failsIfALoadKeepsFailing() {
+    remainingLoadFailures = Integer.MAX_VALUE;
+
+    assertThatThrownBy(this::runRestore)
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("a replica is slow");
   }
 
   @Test
@@ -236,6 +258,9 @@ class WorkerPoolTest {
           request.getSessionId(),
           observer,
           () -> {
+            if (remainingLoadFailures-- > 0) {
+              throw new UnavailableException("a replica is slow");
+            }
             Set<String> files = new HashSet<>();
             for (NodeAddress address : request.getWorkersList()) {
               FakeWorker peer = getWorker(address.getName());
