@@ -123,6 +123,7 @@ The other entries follow by topic.
 - [Dependencies between groups are listed only after a rejoin](dependencies-on-request.md)
 - [The owner's cost, its rebuild and the loss of a zone](owner-cost.md)
 - [What every node reads from ZooKeeper](metadata-reads.md)
+- [What placement and ZooKeeper cost at 1,000 nodes](thousand-nodes.md)
 
 ## Restore and storage
 

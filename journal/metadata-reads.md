@@ -33,6 +33,6 @@ So a change costs each node about 2.5 KB instead of 420 KB. The planner now comp
 
 ## What remains
 
-- Each node still downloads the table and the members once, and the members again after each reconnection: by calculation 40 CPU-seconds of ZooKeeper at 3,000 nodes.
+- Each node still downloads the table and the members once, and the members again [after each reconnection](thousand-nodes.md): by calculation 40 CPU-seconds of ZooKeeper at 3,000 nodes.
   Each registration still notifies every node. Ending that needs the owner to assign the upload groups.
 - The table holds about 6,700 groups, and its writer sends all of it.

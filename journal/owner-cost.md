@@ -66,3 +66,69 @@ An `Advancer` alone, with 6 million regions of 3,000 groups. Merging the groups'
 | After | 2.8, 2.2, 1.9 | 2.3, 2.6, 2.6 |
 
 The gain in five batches is within the spread. The merge has one thread, so a rebuild of 3 s leaves little for receiving and decoding. The next step would be one coverage map for each slice of the key space.
+
+## Checks without the SDK's pipeline
+
+A second profile at 300 nodes (605af26a, 0.55 and 0.59 cores on four shared cores) had a third of its samples in the SDK, and 17% in the compiler, which worked mostly on the same code.
+One check also woke about ten threads: two virtual threads, the SDK's timer, the idle watchdog, and the JDK's poller and timer.
+
+| Option | Verdict |
+|---|---|
+| One LIST for a round's objects | Slower than a GET on cloud storage, and 12 times the price |
+| An own signer and HTTP client | The cheapest, but a second path for endpoints, proxies, credentials and errors |
+| **Repeat the SDK's last request for another key, with the SDK's signer and HTTP client** | Chosen. Only status 206 counts, and the SDK repeats every other request, so it still decides what "missing" means. A template lasts 10 s. |
+| Send reports through the uploader, 19 messages a round instead of 300 | Not built: a protocol change. It is the largest part that remains, and would save the nodes a message too. |
+
+The checks also moved to platform threads. Feedback went from one burst of calls to every node, under the state machine's lock, to batches of 30 at half the rate.
+These three were measured only together. A check now takes about 0.5 ms, of which a quarter is the signer.
+
+`bench advancer --seed 7` on an otherwise idle machine with 32 cores, alternating, with both sizes running at once on separate cores. Every checkpoint was exact.
+One run of 605af26a timed out while the host withheld its processors, and is omitted.
+
+| | 300 nodes, 20 s: cores | 3,000 nodes, 6 s: cores | Rebuild, s | Heap, MiB |
+|---|---|---|---|---|
+| 605af26a | 0.53, 0.60 | 3.08, 3.66 | 3.3, 4.2 | 548, 539 |
+| ea0dcba1 | 0.46, 0.45, 0.46 | 2.29, 2.31, 2.84 | 5.5, 3.8, 3.7 | 506, 535, 519 |
+
+So the rebuild of 17 s had been the overloaded machine's.
+
+**The floor** at 300 nodes, from 33 µs for a wake-up and 25 µs for a message: 1,875 reports at 40 µs, 110 checks at 0.15 ms, 13 PUTs at 0.5 ms and 150 feedback calls at 0.1 ms are 0.11 cores.
+The profile that remains has no dominant part:
+
+| Share of 0.45 cores | |
+|---|---|
+| Receiving and decoding reports, and sending feedback | 26% |
+| Publishes with their mirror, and status samples, mostly in the SDK | 28% |
+| Checks | 14% |
+| The state machine and the merge | 13% |
+| The compiler, 20 to 40 s after the start | 13% |
+
+### A second thread for the rebuild
+
+Half of a rebuild's merge takes and sorts the regions, and half attaches them. The next batch is now sorted while one is attached. The runner is passed in, so the coverage module still has no threads.
+An `Advancer` alone with 6 million regions, on four shared cores, three runs in one process:
+
+| Wall seconds | All reports at once | In 5 batches | In 20 batches |
+|---|---|---|---|
+| One thread | 2.4, 2.3, 2.7 | 3.1, 2.6, 2.8 | 4.0, 3.8, 4.6 |
+| Two threads | 2.4, 1.8, 2.3 | 1.7, 1.8, 2.1 | 3.0, 2.9, 3.6 |
+
+### A false alarm of the benchmark
+
+One run on overloaded cores reported an inexact checkpoint. A synthetic lock could be 200 ms old, so after a delayed flush a group's watermark was below its previous one, which no real group does.
+The owner kept the higher time, and the benchmark expected the lower. `SyntheticStoreTest` reproduces that with flushes 130 ms apart, without an owner.
+
+## The round trips of a publish
+
+On storage like MinIO, the manifest check now runs during the confirmation in ZooKeeper. It took 6 ms at the median at full size. Commands and the standby read the checkpoint, its mirror and its final copy
+at once instead of in series. If the mirror is then behind, they read it again, because it may have been read before a deleted checkpoint was replaced. Writers keep the serial order. Neither gain was measured alone.
+
+**The confirmation stays,** 18 ms at full size. It is not only a leadership check: the rejoin marker must be read after the last report that the publish uses.
+
+| Option | Why not |
+|---|---|
+| Confirm at the tick, or during the previous write | A rejoin between that and a report would go unnoticed |
+| Confirm during the last object's check | The owner cannot tell which report is last. Confirming after each would be up to 19 quorum writes a round, to save at most the check's duration. |
+| A rejoining replica waits out a lease after it writes the marker | Removes the round trip, but changes a safety protocol, which needs a model and a protocol version first |
+
+A starved owner or placement leader still keeps its role. The nodes' rule does not carry over: a leader is always busier than its standbys, so one that lacks capacity would hand off every 30 s, at a second of lag each time.

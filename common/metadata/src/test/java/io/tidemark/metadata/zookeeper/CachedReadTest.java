@@ -1,5 +1,7 @@
 package io.tidemark.metadata.zookeeper;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -106,12 +108,14 @@ class CachedReadTest {
     assertThat(readerDiffer.appliedCount).hasValue(0);
   }
 
-  @Test
-  void directoryCacheFollowsChangesAndReconnections() throws Exception {
+  /** The larger directory is reloaded after a delay. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 110})
+  void directoryCacheFollowsChangesAndReconnections(int recordCount) throws Exception {
     var directory = new DocumentDirectory<>(session, "/records", Integer.class, /* batchSize= */ 4);
-    IntStream.range(0, 10).forEach(index -> directory.putValue("name-" + index, index));
-    assertThat(directory.readValues()).isEqualTo(IntStream.range(0, 10).boxed().toList());
-    await().atMost(TIMEOUT).until(() -> directory.getCachedValues().size() == 10);
+    IntStream.range(0, recordCount).forEach(index -> directory.putValue("name-%03d".formatted(index), index));
+    assertThat(directory.readValues()).isEqualTo(IntStream.range(0, recordCount).boxed().toList());
+    await().atMost(TIMEOUT).until(() -> directory.getCachedValues().size() == recordCount);
 
     server.restart();
     await()
@@ -119,8 +123,8 @@ class CachedReadTest {
         .ignoreExceptions()
         .untilAsserted(
             () -> {
-              directory.deleteValue("name-0");
-              directory.putValue("name-1", 11);
+              directory.deleteValue("name-000");
+              directory.putValue("name-001", 11);
             });
 
     await()
@@ -128,9 +132,9 @@ class CachedReadTest {
         .untilAsserted(
             () ->
                 assertThat(directory.getCachedValues())
-                    .hasSize(9)
-                    .containsEntry("name-1", 11)
-                    .doesNotContainKey("name-0"));
+                    .hasSize(recordCount - 1)
+                    .containsEntry("name-001", 11)
+                    .doesNotContainKey("name-000"));
   }
 
   private Document<Numbers> openDocument(DocumentDiffer<Numbers> differ) {
