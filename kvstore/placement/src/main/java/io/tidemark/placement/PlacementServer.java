@@ -33,7 +33,7 @@ public final class PlacementServer implements AutoCloseable {
   private static final Duration INDEX_CHECK_INTERVAL = Duration.ofMillis(200);
 
   /** Leaves about half of the time of the routing table's lock to lookups and heartbeats. */
-  private static final Duration INDEX_PAUSE = Duration.ofMillis(10);
+  private static final Duration INDEX_PAUSE = Duration.ofMillis(5);
 
   private final ServerContext context;
   private final Predicate<MetadataClient> restoreCheck;

@@ -42,6 +42,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +58,7 @@ import org.slf4j.LoggerFactory;
  */
 final class EffectExecutor implements AutoCloseable {
   private static final Duration FEEDBACK_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_CHECK_THREAD_COUNT = 32;
   private static final double FAILURE_LOGS_PER_SECOND = 0.2;
   private static final Logger logger = LoggerFactory.getLogger(EffectExecutor.class);
   private static final Histogram CHECK_SECONDS =
@@ -72,13 +76,24 @@ final class EffectExecutor implements AutoCloseable {
   private final CheckpointWriter writer;
   private final LogScanner logScanner = new LogScanner();
 
-  /** A request on a virtual thread also wakes the JDK's poller and timer threads, several times. */
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /**
+   * A request on a virtual thread also wakes the JDK's poller and timer threads, several times. So
+   * checks use those only beyond a few platform threads, as while storage hangs.
+   */
   private final ExecutorService checkExecutor =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("check-object").daemon().factory());
+      new ThreadPoolExecutor(
+          /* corePoolSize= */ 0,
+          MAX_CHECK_THREAD_COUNT,
+          /* keepAliveTime= */ 1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("check-object").daemon().factory(),
+          (check, _) -> executor.execute(check));
 
   private final RequestDuplicator checkDuplicator =
       new RequestDuplicator(new RequestHedger(checkExecutor));
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
   private volatile @Nullable BaseSnapshotDriver snapshotDriver;
   private Map.@Nullable Entry<TaskRecord, ByteString> encodedTask;

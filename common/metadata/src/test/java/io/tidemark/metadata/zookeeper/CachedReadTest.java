@@ -1,7 +1,5 @@
 package io.tidemark.metadata.zookeeper;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a session follows a large document and a large directory. */
 class CachedReadTest {
@@ -113,7 +113,8 @@ class CachedReadTest {
   @ValueSource(ints = {10, 110})
   void directoryCacheFollowsChangesAndReconnections(int recordCount) throws Exception {
     var directory = new DocumentDirectory<>(session, "/records", Integer.class, /* batchSize= */ 4);
-    IntStream.range(0, recordCount).forEach(index -> directory.putValue("name-%03d".formatted(index), index));
+    IntStream.range(0, recordCount)
+        .forEach(index -> directory.putValue("name-%03d".formatted(index), index));
     assertThat(directory.readValues()).isEqualTo(IntStream.range(0, recordCount).boxed().toList());
     await().atMost(TIMEOUT).until(() -> directory.getCachedValues().size() == recordCount);
 
