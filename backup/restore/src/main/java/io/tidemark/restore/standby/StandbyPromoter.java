@@ -109,9 +109,6 @@ record StandbyPromoter(
         && (pending == null || pending.request().requestedTs() != options.requestedTs())) {
       effects.getBackup().openBackup().checkTimestamp(options.requestedTs());
     }
-    if (planned.precedesChild() && planned.request().requestedTs() == 0) {
-      checkNoLaterWrites(effects.getBackup());
-    }
     if (pending == null) {
       if (options.mode() != Mode.DETACH) {
         storages = findStorages(observed, options, effects);
@@ -124,6 +121,9 @@ record StandbyPromoter(
       }
     } else {
       storages = selectResumedStorages(observed, pending, options);
+    }
+    if (planned.precedesChild() && planned.request().requestedTs() == 0) {
+      checkNoLaterWrites(effects.getBackup(), effects.getParents(storages));
     }
     Promotion.Request request = createRequest(options, storages, replacedId);
     // The metadata can have lost an assignment, and the groups cannot.
@@ -256,8 +256,8 @@ record StandbyPromoter(
   }
 
   /** The source can have started its task again since an interrupted promotion, too. */
-  private static void checkNoLaterWrites(StandbyBackup backup) {
-    for (Checkpoint later : backup.getSuccession().listLaterIncarnations()) {
+  private static void checkNoLaterWrites(StandbyBackup backup, Parents parents) {
+    for (Checkpoint later : parents.listLaterIncarnations()) {
       if (later.getBaselineTs() > backup.readCheckpoint().getBaselineTs()
           && later.publication().isPresent()) {
         throw new InvalidInputException(
