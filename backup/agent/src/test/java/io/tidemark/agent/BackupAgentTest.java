@@ -212,6 +212,28 @@ class BackupAgentTest {
   }
 
   @Test
+  void probeOfATaskFailsOnlyIfEveryDestinationDoes() {
+    TaskSpec first = startTask("ledger", LONG_INTERVAL);
+    TaskSpec second =
+        first.createDestination(IncarnationId.generate(), storageUrl + "/second", first.startTs());
+    updateRegistry(state -> state.registerTask(second));
+    Set<IncarnationId> failing = ConcurrentHashMap.newKeySet();
+    uploadInterceptor =
+        (name, upload) -> {
+          if (failing.stream().anyMatch(incarnation -> name.contains(incarnation.value()))) {
+            throw new UnavailableException("the storage is down");
+          }
+          upload.run();
+        };
+    var request = ProbeStorageRequest.getDefaultInstance();
+
+    failing.add(first.incarnation());
+    await().atMost(TIMEOUT).until(() -> stub.probeStorage(request).getErrorsCount() == 0);
+    failing.add(second.incarnation());
+    assertThat(stub.probeStorage(request).getErrorsMap()).containsOnlyKeys("ledger");
+  }
+
+  @Test
   void rejectedRunIsUploadedAgainOnceTheLocationHasTheCheckpointOfTheOwner() {
     feed.commitWrite(GROUP, "recorded");
     Change missing = feed.commitWrite(GROUP, "missing");

@@ -13,7 +13,7 @@ public record Destination(String incarnation, String storageUrl) {
     var _ = new IncarnationId(incarnation);
   }
 
-  public IncarnationId getIncarnationId() {
+  public IncarnationId parseIncarnation() {
     return new IncarnationId(incarnation);
   }
 }

@@ -122,6 +122,6 @@ public record TaskDescriptor(
 
   public boolean listsDestination(IncarnationId other) {
     return destinations.stream()
-        .anyMatch(destination -> destination.getIncarnationId().equals(other));
+        .anyMatch(destination -> destination.parseIncarnation().equals(other));
   }
 }

@@ -125,6 +125,18 @@ class CheckpointCodecTest {
     assertThat(closed.checkpoint().lifecycle().endCause()).hasValue(EndCause.LOST_CLUSTER);
   }
 
+  @Test
+  void readsAndWritesTheFixtureWithDestinations() throws IOException {
+    Checkpoint checkpoint = decodeFixture("destinations.json").checkpoint();
+
+    assertThat(checkpoint.task().destinations())
+        .extracting(Destination::storageUrl)
+        .containsExactly("s3://tidemark/backup", "s3://tidemark/backup/destination-2");
+    assertThat(CheckpointCodec.encodeCheckpoint(checkpoint))
+        .isEqualTo(
+            Resources.toByteArray(Resources.getResource("fixtures/checkpoints/destinations.json")));
+  }
+
   private static CheckpointMirror.Content decodeFixture(String name) throws IOException {
     return CheckpointCodec.decodeMirror(
         name, Resources.toByteArray(Resources.getResource("fixtures/checkpoints/" + name)));

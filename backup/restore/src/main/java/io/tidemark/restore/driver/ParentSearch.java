@@ -51,7 +51,7 @@ public record ParentSearch(
   /** Takes the destinations from the source's registry, whose URLs serve unless one is named. */
   public ParentStorages findParents(List<Destination> registered) {
     Set<IncarnationId> incarnations =
-        Set.copyOf(Lists.transform(registered, Destination::getIncarnationId));
+        Set.copyOf(Lists.transform(registered, Destination::parseIncarnation));
     return orderParents(registered, readNamedParents(incarnations), /* opensListedUrls= */ true);
   }
 
@@ -65,7 +65,7 @@ public record ParentSearch(
     checkpoint
         .task()
         .destinations()
-        .forEach(destination -> listed.putIfAbsent(destination.getIncarnationId(), destination));
+        .forEach(destination -> listed.putIfAbsent(destination.parseIncarnation(), destination));
     listed.putIfAbsent(
         checkpoint.getIncarnation(), new Destination(checkpoint.getIncarnation().value(), url));
   }
@@ -100,7 +100,7 @@ public record ParentSearch(
     Set<String> urls = new LinkedHashSet<>();
     Map<String, IncarnationId> otherParents = new HashMap<>();
     for (Destination destination : listed) {
-      IncarnationId incarnation = destination.getIncarnationId();
+      IncarnationId incarnation = destination.parseIncarnation();
       boolean isRestored = incarnation.equals(restored.getIncarnation());
       List<String> ownUrls =
           new ArrayList<>(

@@ -71,9 +71,14 @@ public record Parents(BackupLocation restored, ParentStorages storages) {
         .or(() -> replacedId);
   }
 
-  /** Lists the incarnations that the source has started in any of the storages after the parent there. */
+  /**
+   * Lists the incarnations that the source has started in any of the storages after the parent
+   * there.
+   */
   public List<Checkpoint> listLaterIncarnations() {
-    return storages.urls().stream().flatMap(url -> readParent(url, Succession::listLaterIncarnations).stream()).toList();
+    return storages.urls().stream()
+        .flatMap(url -> readParent(url, Succession::listLaterIncarnations).stream())
+        .toList();
   }
 
   public boolean mayStillRun() {

@@ -104,7 +104,7 @@ final class Rewind {
             Stream.of(link.incarnation()),
             new BackupCatalog(child.store())
                 .readCheckpoint(parent).task().destinations().stream()
-                    .map(Destination::getIncarnationId))
+                    .map(Destination::parseIncarnation))
         .distinct()
         .forEach(this::fenceRanges);
     RewindKind kind =
