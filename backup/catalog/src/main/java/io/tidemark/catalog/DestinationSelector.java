@@ -2,6 +2,9 @@ package io.tidemark.catalog;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Range;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
 import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Traverser;
 import io.tidemark.api.DamagedBackupException;
@@ -46,10 +49,20 @@ public record DestinationSelector(
       return checkpoint.getIncarnation();
     }
 
-    private boolean isSameTask(Candidate other) {
-      return getIncarnation().equals(other.getIncarnation())
-          || checkpoint.task().listsDestination(other.getIncarnation())
-          || other.checkpoint.task().listsDestination(getIncarnation());
+    /**
+     * A replaced destination and its replacement list only their common neighbors, so it follows
+     * the lists.
+     */
+    private boolean isSameTask(Candidate other, List<Candidate> all) {
+      MutableGraph<IncarnationId> lists = GraphBuilder.undirected().allowsSelfLoops(true).build();
+      for (Candidate own : all) {
+        lists.addNode(own.getIncarnation());
+        own.checkpoint
+            .task()
+            .destinations()
+            .forEach(listed -> lists.putEdge(own.getIncarnation(), listed.parseIncarnation()));
+      }
+      return Graphs.reachableNodes(lists, getIncarnation()).contains(other.getIncarnation());
     }
   }
 
@@ -136,7 +149,7 @@ public record DestinationSelector(
     if (!rivals.stream()
         .allMatch(
             other ->
-                selected.isSameTask(other)
+                selected.isSameTask(other, all)
                     && !selected.checkpoint().conflictsWith(other.checkpoint()))) {
       throw new InvalidInputException(
           "the storages hold several histories of task '%s'; choose one with --incarnation:%s"
@@ -183,7 +196,7 @@ public record DestinationSelector(
     SuccessorsFunction<Candidate> children =
         parent ->
             all.stream()
-                .filter(parent::isSameTask)
+                .filter(other -> parent.isSameTask(other, all))
                 .flatMap(destination -> destination.checkpoint().lifecycle().successor().stream())
                 .flatMap(
                     successor ->
@@ -199,7 +212,7 @@ public record DestinationSelector(
                 .filter(
                     child ->
                         all.stream()
-                            .filter(child::isSameTask)
+                            .filter(other -> child.isSameTask(other, all))
                             .flatMap(own -> own.checkpoint().task().parent().stream())
                             .anyMatch(ParentLink::hasAllRanges))
                 .toList();

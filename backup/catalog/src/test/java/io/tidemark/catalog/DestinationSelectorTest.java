@@ -140,4 +140,13 @@ class DestinationSelectorTest {
 
     assertThat(selectIncarnation(OptionalLong.empty())).isEqualTo("b2");
   }
+
+  @Test
+  void aReplacedDestinationIsOfTheSameHistory() throws IOException {
+    publishCheckpoint("a1", 10, 50, "a1", "b1x");
+    publishCheckpoint("b1", 10, 20, "a1", "b1");
+    publishCheckpoint("b1x", 30, 60, "a1", "b1x");
+
+    assertThat(selectIncarnation(OptionalLong.empty())).isEqualTo("b1x");
+  }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.admin;
 
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -38,7 +39,20 @@ public final class TaskRestarter {
   public void restartTasks() {
     context.getRegistry().getCachedState().tasks().stream()
         .filter(task -> HistoryGap.isRestartable(task) && gaps.hasRestartsEnabled(task.spec()))
-        .forEach(this::restartTask);
+        .forEach(this::tryRestartTask);
+  }
+
+  /** One destination's storage must not prevent the restart of another. */
+  private void tryRestartTask(TaskRecord failed) {
+    try {
+      restartTask(failed);
+    } catch (TidemarkException e) {
+      logger.warn(
+          "Cannot restart incarnation {} of task {} yet: {}",
+          failed.getIncarnation(),
+          failed.getName(),
+          e.getMessage());
+    }
   }
 
   private void restartTask(TaskRecord failed) {

@@ -3,6 +3,7 @@ package io.tidemark.cli.backup;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
@@ -26,6 +27,8 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.registry.task.GapRecords;
 import io.tidemark.registry.task.HistoryGap;
+import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskDestinations;
 import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.registry.task.TaskSpec;
@@ -39,6 +42,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -181,11 +185,9 @@ final class BackupStartCommand extends BaseCommand {
 
   private void enableRestarts(ClusterConfig config) {
     try (MetadataClient metadata = MetadataClient.connect(config)) {
-      TaskRegistry.of(metadata)
-          .readState()
-          .findTask(task)
+      listDestinations(metadata).stream()
           .map(TaskRecord::spec)
-          .ifPresent(new GapRecords(metadata)::enableRestarts);
+          .forEach(new GapRecords(metadata)::enableRestarts);
     }
   }
 
@@ -193,19 +195,19 @@ final class BackupStartCommand extends BaseCommand {
   private long waitThroughRestarts(TaskAdminClient client, ClusterConfig config) {
     var waitTime = Stopwatch.createStarted();
     while (true) {
-      Optional<IncarnationId> incarnation = findTask(config).map(TaskRecord::getIncarnation);
+      List<IncarnationId> incarnations =
+          Lists.transform(listDestinations(config), TaskRecord::getIncarnation);
       try {
         return waitForCheckpoint(
             client, timeout.minus(waitTime.elapsed().truncatedTo(ChronoUnit.SECONDS)));
       } catch (TidemarkException e) {
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
         if (waitTime.elapsed().compareTo(timeout) >= 0
-            || findTask(config)
-                .filter(
+            || listDestinations(config).stream()
+                .noneMatch(
                     found ->
                         HistoryGap.isRestartable(found)
-                            || !incarnation.equals(Optional.of(found.getIncarnation())))
-                .isEmpty()) {
+                            || !incarnations.contains(found.getIncarnation()))) {
           throw e;
         }
       }
@@ -260,10 +262,27 @@ final class BackupStartCommand extends BaseCommand {
         .version();
   }
 
+  /** Returns the task's destination with this command's storage, or else its first. */
   private Optional<TaskRecord> findTask(ClusterConfig config) {
+    StorageUrl requested = StorageUrl.parse(storageUrl);
+    return listDestinations(config).stream()
+        .max(
+            Comparator.comparing(
+                found -> StorageUrl.parse(found.spec().storageUrl()).equals(requested)));
+  }
+
+  private List<TaskRecord> listDestinations(ClusterConfig config) {
     try (MetadataClient metadata = MetadataClient.connect(config)) {
-      return TaskRegistry.of(metadata).readState().findTask(task);
+      return listDestinations(metadata);
     }
+  }
+
+  private List<TaskRecord> listDestinations(MetadataClient metadata) {
+    RegistryState registry = TaskRegistry.of(metadata).readState();
+    return registry
+        .findTask(task)
+        .map(first -> new TaskDestinations(registry).listCurrent(first.spec()))
+        .orElse(List.of());
   }
 
   private void checkSameOptions(TaskSpec spec) {
