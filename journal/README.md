@@ -150,6 +150,7 @@ The other entries follow by topic.
 - [Ingestible images of a snapshot: measured, not built](restore-images.md)
 - [Keeping a read of the latest time quick](recent-logs.md)
 - [Export, changes and copy without redundant work](bulk-reads.md)
+- [Steps that grew faster than the backup](large-manifests.md)
 - [The Object Lock pass at full size](object-lock-pass.md)
 
 ## Incidents and other stores

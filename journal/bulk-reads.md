@@ -12,7 +12,7 @@ The figures are CPU-seconds for each GB of keys and values in release 0.6.0, on 
 | `backup copy` of a log | 22 | 0.9 | 5 | It ended with a full verification, of which the sort is 36% |
 | `backup compact` | 31–34 | 6.4 | 16 | zstd 23%, the JIT compiler 20%, the sort 14% |
 
-**All four goals are missed.** Only the export clearly became cheaper.
+**All four goals are missed** at 3 GB, with the JVM's start. Export, changes and copy became cheaper and faster; compaction did not.
 
 ## Changes
 
@@ -54,7 +54,59 @@ The digests of both exports and of the changes were equal in all six runs. The v
   which is the probable cause; no profile was taken.
 - The summary line of the copy, with its counts of objects and bytes, differed in one of the six runs. The export of that copy had the same digest as the others. The line was not kept, so the cause is unknown.
 
-## Not built
+## The second round
 
-- Dividing `backup copy` among machines, and its progress estimate.
-- A faster `backup verify` of the log, and a faster base snapshot.
+The streamed export was slow because one thread decoded every block, merged, and converted each page from a string back to UTF-8.
+
+| Change | What the profile had shown |
+|---|---|
+| **Blocks are decoded ahead on other threads,** in proportion to each input's size. One thread merges, and another writes. | zstd was 12% of the samples, and the largest part of the serial thread |
+| **Lines are built as UTF-8 from the encoded records,** eight bytes at a time, and written as bytes. `kv scan` uses the same class. | Jackson's generator, the UTF-8 check, the objects and the string took 33% of an export. The replacement takes 10%, and the new checksum 4%. |
+| **`backup changes` formats pages in parallel.** | 37% of its samples were on the main thread, and now 13% |
+| **A copy decodes each block once instead of twice.** A listed file is decoded before its upload and compared afterward. A segment is authenticated before, and decoded by the proof afterward. | zstd was 18% |
+
+Merging several key slices at once was not built. Each slice reads a footer and a partial block of every log, which is 50 MB for 267 logs, and its output would wait in the heap.
+
+A segment whose checksums are right and whose content cannot be decompressed now reaches the copy. The proof still refuses it. Only a faulty writer, or a forger of an unencrypted backup, can make one.
+
+Release 0.6.0 and commit e5d15c89 alternated on an idle machine, with the same inputs as above. Three commands ran at once. All digests were equal.
+
+| Command | CPU-s before | After | Seconds before | After |
+|---|---|---|---|---|
+| `export` of the snapshot | 98, 84, 78 | 25, 26, 27 | 21.1, 19.3, 18.7 | 13.9, 14.5, 15.5 |
+| `backup changes` | 86, 76, 76 | 52, 45, 53 | 40.3, 40.1, 43.9 | 19.7, 16.0, 18.2 |
+| `backup copy` | 68, 53, 49 | 35, 31, 35 | 13.1, 12.0, 11.4 | 6.8, 5.8, 6.6 |
+| `backup compact` | 68, 68, 80 | 62, 71, 72 | 16.3, 16.3, 19.4 | 14.9, 16.7, 17.4 |
+| `export` of the compacted log | 37, 41, 47 | 21, 18, 20 | 7.1, 7.5, 8.9 | 5.0, 4.5, 4.8 |
+| `backup verify` of the snapshot | 17, 18, 18 | 16, 18, 17 | 3.4, 3.8, 3.7 | 3.3, 3.8, 3.4 |
+| `export` of a prefix | 2.9, 3.2, 4.2 | 2.9, 3.6, 3.5 | 1.2, 1.3, 1.8 | 1.2, 1.4, 1.5 |
+
+### The compiler is the largest item
+
+With 1.5 GB, the JIT compiler is 27 to 37% of each profile: 3 CPU-seconds of an export and 9 of `backup changes`. It does not grow with the input. I tried JVM options on `backup verify` of that log, twice each, on a shared machine.
+
+| Option | CPU-s | Verdict |
+|---|---|---|
+| None | 27, 26 | |
+| ParallelGC | 26, 27 | No gain |
+| Twenty times the thresholds of the second compiler | 27, 30 | No gain |
+| Only the first compiler | 20, 20 | It would slow a long run |
+| `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | 22, 22 | It halves the compiler's time, but the rest of an export took 10% longer. That wins the benchmark and loses at a terabyte, so it is not used. |
+
+### Paths that were left alone
+
+| Path | CPU-s/GB | Why |
+|---|---|---|
+| Base snapshot | 16 in a new process, then 12.3 | RocksDB's iterator is 38% and zstd 25%. The `Change` objects and their copy are under 8%, so removing them would not pay for a second interface. |
+| `kv checksum` | 6.8–8.1 | RocksDB's iterator is 71%, and the objects about 6% |
+| Compaction | 14–18 in a warm process | Two passes of zstd are a third, and no other item exceeds 8% |
+
+These ran with 1.67 GB on three nodes and four shared cores.
+
+## Dividing the work among machines
+
+**`export` and `backup verify` take key ranges from `backup split`.** A `--shard` that computed its own range would be shorter to type. But a snapshot that appears between two machines' starts
+would give them different bounds, and the keys in between would silently be in no shard.
+
+**`backup copy --shard` divides the files by a hash of their names,** which does not depend on the window. The round that publishes must not read everything again, so each shard stores a receipt beside each manifest.
+An option that told the last round to trust the shards was simpler, but a forgotten shard would then have weakened the check. A receipt is not authenticated: whoever can forge one can also damage a file after its check.

@@ -27,11 +27,45 @@ files of all recent logs start at nearly the same keys. My first idea, the files
 
 The price is that each write is compressed twice, and that the bucket holds one more copy of the last 70 minutes.
 
-## Not built
+## Several compactors
 
-- Hourly and daily logs. A month of one key's history reads as many logs as before.
-- Several compactors for one log. The proof of a period needs the replay state of the one before, so time cannot be divided without a pass over the footers first.
-  Dividing the keys would download every segment several times.
+| Option | Verdict |
+|---|---|
+| Divide the keys | Every compactor would download and decode every segment. By the profile, four would be 2.3 times as fast as one. |
+| Divide the objects, with workers as in a restore | It needs RPC between compactors, and a recovery of its own. |
+| A fixed grid of periods | It needs no claims, but a slow compactor could no longer take longer periods to spread its fixed costs. |
+| **Divide the time, with claims** | Chosen. |
+
+I had believed that time cannot be divided, because the proof of a period needs the replay state of the one before. It only needs an earlier state: a reader of any later period already replays the footers in between,
+and skips their blocks. The resulting state is equal, which a test checks. So a compactor claims the period up to the checkpoint with an object of one byte, and the next one starts after that. A claim counts while its
+compactor is live in the membership, so there is no timeout, and a dead one leaves a hole that any other fills. A single compactor stores no claims.
+
+The first measurement was bad, and showed an older defect. The proof restored each stream as closed at the start of the read, so every earlier report counted as reordered and was merged region by region.
+`backup changes --from` a recent time paid that too. These are periods of 4 s and 0.3 GB of the full-size log, in a warm process on four shared cores:
+
+| Periods ahead of the replay state | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| CPU-s at first; of those on the serial thread | 4.9; 0.8 | 7.8; 3.2 | 10.1; 5.3 | 13.5; 8.4 |
+| With the stream restored as closed at time 1 | 4.2; 0.6 | 4.2; 0.6 | 4.6; 0.7 | 5.7; 1.1 |
+
+By arithmetic, 2 million writes a second are 0.37 GB/s. Their recent logs need 5 to 7 cores on any compactors, and the merge 3 cores on the elected one. That rate has not been run.
+In a cluster with three compactors, all three built recent logs. One was killed while it held a claim, and the exports of three times had the cluster's checksums.
+
+The elected compactor still sorts a backlog of more than one interval alone.
+
+## No hourly or daily logs
+
+A read opens every log since the snapshot before its time. At full size that is up to 267 for the latest time, and about 800 for a time whose snapshots were thinned. I built that many small logs, and
+exported 1/256 of the keys with 30 ms for each request and threads for four cores, three times:
+
+| Logs | Requests | Seconds |
+|---|---|---|
+| 267 | 539 | 0.8–0.9 |
+| 800 | 1,605 | 1.6–2.1 |
+| 800, and 60 recent ones | 1,726 | 1.9 |
+
+A full-size log adds one request and about 250 KB, so expect half as much again. A narrow read of any time thus takes seconds, and a month of one key's history reads the same logs as before. A tier would compress every
+write a third time, and change the rules of retention that the first table lists. It would pay at about 400 TB, where a snapshot is followed by 2,700 logs and a merge sends most of them through local disk.
 
 ## Measured
 

@@ -27,7 +27,6 @@ import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.StateResolver;
 import io.tidemark.restore.sort.VersionPolicy;
-import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -274,7 +273,7 @@ public final class BackupReader {
     NavigableSet<RangeDelete> rangeDeletes = new TreeSet<>();
     try (ExternalSorter sorter = sortChanges(afterTs, untilTs, ranges, rangeDeletes)) {
       RowPages.deliverPages(
-          new ReadAheadIterator<>(CommitOrder.readPages(sorter, rangeDeletes)),
+          RowPages.readAhead(CommitOrder.readPages(sorter, rangeDeletes)),
           resources,
           page ->
               Map.entry(

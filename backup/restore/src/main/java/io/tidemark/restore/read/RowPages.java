@@ -1,11 +1,14 @@
 package io.tidemark.restore.read;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.tidemark.api.Key;
 import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.Records;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -13,6 +16,7 @@ import java.util.stream.Gatherers;
 /** Converts blocks of {@link Records} on all threads, and delivers the results in order. */
 final class RowPages {
   private static final int PAGES_PER_THREAD = 4;
+  private static final int PAGES_PER_HAND_OFF = 8;
 
   private RowPages() {}
 
@@ -22,6 +26,14 @@ final class RowPages {
     Streams.stream(pages)
         .gather(Gatherers.mapConcurrent(PAGES_PER_THREAD * resources.threadCount(), formatPage))
         .forEachOrdered(consumer);
+  }
+
+  /** Produces {@code pages} on another thread, several at a time to spare hand-offs. */
+  static <P> Iterator<P> readAhead(Iterator<P> pages) {
+    return Iterators.concat(
+        Iterators.transform(
+            new ReadAheadIterator<>(Iterators.partition(pages, PAGES_PER_HAND_OFF)),
+            List::iterator));
   }
 
   /** Returns {@code block} without deletes and version records. */

@@ -10,7 +10,6 @@ import io.tidemark.restore.scan.ProvenState;
 import io.tidemark.restore.scan.StateSlices;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
-import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
@@ -98,7 +97,7 @@ public final class StateStream<T> {
 
   private Key deliverPages(RecordCursor cursor) {
     RowPages.deliverPages(
-        new ReadAheadIterator<>(cursor.readLiveBlocks(PAGE_BYTES)),
+        RowPages.readAhead(cursor.readLiveBlocks(PAGE_BYTES)),
         resources,
         block ->
             new Page<>(

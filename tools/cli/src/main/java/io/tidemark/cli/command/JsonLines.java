@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * Collects the JSON Lines of {@code kv scan}, {@code export} and {@code backup changes} as UTF-8.
- * The text equals that of {@link Json#MAPPER}, whose generator takes four times as long; see
+ * The text equals that of {@link Json#MAPPER}, whose generator is slower; see
  * journal/bulk-reads.md. A call that throws leaves no part of its line. Not thread-safe.
  */
 public final class JsonLines {
