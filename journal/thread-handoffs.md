@@ -68,6 +68,11 @@ and the hedge's timer wakes the channel loop. One of the four runs with them was
 
 The load of a node matters more than all of this. At 3,333 writes a second for each node, a write took 157 µs, and at 6,667 it took 133, because messages and entries are fuller.
 
+## Faults
+`chaos --nodes 3 --rate 1600` ran eleven rounds on four shared cores: hung, empty and old disks, kills, pauses, a partition and power cuts. It found no lost commit or wrong checkpoint.
+After a power cut of all three nodes, the cluster **missed the limit of 30 s for its recovery, and so did 605af26a.** The groups elected leaders within 4 s of the restart, and served 18-40 s later.
+The probable cause is that nine cold replicas each replayed a log of about 30 MB. That was not profiled.
+
 ## What failed, and what was not built
 - **Overwriting a zero-filled log with `fdatasync`** took 183-210 µs for a 9 KB append, against 212-257 with `fsync`. That is 2% of a node. With large folios, the kernel wrote 2.7 times as many bytes,
   and 21 times as many if the zeros were written in 256 KiB pieces. `O_DIRECT` with `O_DSYNC` took 174-192 µs, and needs a fallback for other file systems.
