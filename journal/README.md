@@ -164,6 +164,7 @@ The other entries follow by topic.
 - [A rollback that costs what differs](rollback-from-the-log.md)
 - [One task, several destinations](destinations.md)
 - [A standby whose safety is in its groups](standby-design.md)
+- [Dividing a standby's work among its nodes](standby-workers.md)
 - [What a standby may assume about a former source](former-source-checks.md)
 - [Backing up a sharded MongoDB](mongodb.md)
 

@@ -59,4 +59,4 @@ transactions, and 300 region changes a minute.
 
 Its 248,236 lines, from 369 periods, equaled those of `backup changes --to`. It used 55 CPU-seconds in 100 s, where one read of the
 same writes took 25. No profile was taken. The likely causes are the sorter that each period creates, with its threads and files, and the
-ten polls a second. It has not run at full size. A standby will need the tail's records in key order and divided among several readers.
+ten polls a second. It has not run at full size. A standby [divides the tail's records among workers](standby-workers.md).

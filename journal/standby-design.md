@@ -36,7 +36,7 @@ therefore cannot work. The standby's ranges have their own limit instead, one hi
 ## One reader
 
 The sketch had four to eight readers and a sequencer, with each group's leader collecting from every reader. One process that reads, proves and pushes is far less mechanism:
-no exchange, no reassignment, and one timeout. The groups, which do most of the work, still apply in parallel. Its limit is one node's network and cores, which has not been measured at full size.
+no exchange, no reassignment, and one timeout. The groups, which do most of the work, still apply in parallel. Its limit is one node's network and cores, so it later got [workers](standby-workers.md).
 
 The merge of sorted blocks yields the newest version of a key first, and a replica needs the oldest first. Reversing each key's versions would need all of them in memory, so the reader
 inverts the timestamps before the merge.
@@ -67,8 +67,17 @@ The undo names its keys in the Raft entry. Paging inside the state machine would
 - A read of the current state that stalled for longer than the lag was served at its own timestamp, ahead of the applied time, so the next read went back. Such reads now carry a flag.
 - A model that tested the promotion found that it ignored a task that had been removed and started again: it gave up published writes, and the source, which looks only at the incarnations that
   it runs, was never fenced. The successor is now named in the later incarnations too, and their writes are given up only with `--to`.
+- A promotion first made its pin permanent. A model that tested it lost the standby during a switchover, and the pin then named a child that never existed, which no command could remove.
+  The pin now keeps its expiry and is renewed until the promotion ends. A promotion whose whole cluster is silent for the retention and a day can therefore lose its history, and is then refused.
+- A delayed standby pinned only the incarnation that it read, so the successor's could be truncated, and the standby then called the backup damaged. It now pins the chain of successors. One that is down
+  during the promotion still holds nothing there, and says `needs_seed`.
+- The check for a later incarnation ran only for a new promotion, so `--lost-cluster` after an abandoned switchover skipped it, and inherited that switchover's `--to`. Until the successor is named, every
+  command now checks, and the loss of the source replaces the time.
 - Reopening the reader counted as progress, so a node with a bad link never resigned, and the blocker flickered.
 
 ## Not built
 
-A group cannot undo a period. If the bucket is lost and the reader dies in the middle of the same period, the standby serves its applied time but cannot be promoted.
+A group cannot undo a period. If the bucket is lost and the reader or a worker dies in the middle of the same period, the standby serves its applied time but cannot be promoted.
+
+A rewind after a loss still scans the newest versions twice. The changelog could name the keys, but a failed task releases it, a removed group takes its part along, and the undo runs after the fence has ended.
+So it could only be a second path beside the scan, on the one step that discards data. RocksDB could skip files by their newest commit, but its Java binding cannot add such a table property.
