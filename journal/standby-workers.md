@@ -21,6 +21,7 @@ so they follow a skewed load without any state. A share has at least 512 KiB, so
 - **The reader proves the next period while the workers apply the last.** The first period after a failure is not overlapped. Otherwise a reader that can apply nothing would report success, and never resign.
 - **A failed worker does not cost the proof.** The reader remembers the latest time that each object affects, and new workers read only those after the groups' written time. Building the proof again would read every footer since the last compaction.
 - **Catching up is bounded by the chunk,** which is a 32nd of the workers' sort memory, and at most 512 objects. Compacted and recent logs are sorted by key, so there each worker reads its own share, and spills to disk.
+- **Too few workers are replaced.** After a restart of the cluster, the reader may have found only a few nodes. It picks again once more than twice as many could work.
 - **A worker has one session.** A new reader replaces it, so no timer frees a dead reader's memory.
 
 ## A period that does not list regions
@@ -48,3 +49,5 @@ A group also gives the gaps between its regions the written time, so one entry s
 
 At this rate the CPU time is mostly the compiler's and that of idle nodes. The first fingerprint was a wrong guess: walking 600,000 regions on three replicas seemed cheap, and was 28% of the profile, before the garbage that it made.
 The workers' own gain cannot show on four cores.
+
+`chaos --standby --nodes 3 --seed 5 --duration 2m --rate 200` killed a worker, and found no violation in 202 reads of the standby. It is not among the tests that every build runs: the promotion, which was killed 13 times, took over a minute.

@@ -15,6 +15,7 @@ import io.tidemark.restore.standby.TestStandby;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +79,21 @@ class StandbyWorkersTest extends MaintenanceFixture {
 
     assertThat(observed.readNames).isNotEmpty().doesNotContainAnyElementsOf(oldNames);
     assertFollowsToCheckpoint();
+  }
+
+  @Test
+  void oneWorkerSufficesAndAsksForMore() {
+    source.runWorkload(1, 1);
+    startStandby(KeyRanges.ALL, MEMORY_BYTES);
+    assertFollowsToCheckpoint();
+    assertThat(standby.hasTooFewWorkers()).isFalse();
+
+    IntStream.range(1, TestStandby.WORKER_COUNT).forEach(standby::stopWorker);
+    standby.restartReader();
+    source.runWorkload(1, 1);
+
+    assertFollowsToCheckpoint();
+    assertThat(standby.hasTooFewWorkers()).isTrue();
   }
 
   @Test

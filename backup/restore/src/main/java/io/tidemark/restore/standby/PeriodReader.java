@@ -62,6 +62,10 @@ final class PeriodReader implements AutoCloseable {
     return workers;
   }
 
+  boolean hasTooFewWorkers() {
+    return workers != null && workers.isUndersized();
+  }
+
   /** Goes on after {@code afterTs} with new workers. It keeps the proof, which is slow to build. */
   void restartAt(long afterTs) {
     closeWorkers();

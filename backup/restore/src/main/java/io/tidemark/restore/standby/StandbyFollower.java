@@ -45,6 +45,8 @@ final class StandbyFollower implements AutoCloseable {
   private final PeriodReader reader;
   private final RateLimiter listingLimiter = RateLimiter.create(/* permitsPerSecond= */ 0.1);
 
+  private final RateLimiter workerCheckLimiter =
+      RateLimiter.create(/* permitsPerSecond= */ 1.0 / 30);
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private Future<?> application = CompletableFuture.completedFuture(null);
 
@@ -91,6 +93,10 @@ final class StandbyFollower implements AutoCloseable {
 
   /** Begins to apply one period, and returns whether another one is published already. */
   boolean applyNextPeriod(StandbyRecord record) {
+    if (hasApplied && workerCheckLimiter.tryAcquire() && reader.hasTooFewWorkers()) {
+      awaitApplication();
+      var _ = tryRestart();
+    }
     if (needsRestart) {
       needsRestart = false;
       reader.restartAt(publishWrittenTs());

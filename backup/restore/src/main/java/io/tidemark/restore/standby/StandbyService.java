@@ -84,23 +84,25 @@ public final class StandbyService implements AutoCloseable {
   }
 
   private StandbyWorkers openWorkers(StandbyRecord record) {
-    Set<String> liveNames = metadata.getMembership().readLiveNames();
-    List<NodeAddress> nodes =
-        metadata.getMembership().readMembers(MemberRole.NODE).stream()
-            .filter(member -> liveNames.contains(member.name()))
-            .map(
-                member ->
-                    NodeAddress.newBuilder()
-                        .setName(member.name())
-                        .setAddress(member.address())
-                        .build())
-            .toList();
     return new StandbyWorkers(
-        nodes,
+        this::listLiveNodes,
         context.getChannelPool()::getChannel,
         record.spec(),
         record.incarnation(),
         resources);
+  }
+
+  private List<NodeAddress> listLiveNodes() {
+    Set<String> liveNames = metadata.getMembership().readLiveNames();
+    return metadata.getMembership().readMembers(MemberRole.NODE).stream()
+        .filter(member -> liveNames.contains(member.name()))
+        .map(
+            member ->
+                NodeAddress.newBuilder()
+                    .setName(member.name())
+                    .setAddress(member.address())
+                    .build())
+        .toList();
   }
 
   private void leaveElection() {

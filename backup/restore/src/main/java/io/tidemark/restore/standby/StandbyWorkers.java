@@ -43,6 +43,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,6 +72,7 @@ final class StandbyWorkers implements TailScanner, AutoCloseable {
 
   private final String sessionId = UUID.randomUUID().toString();
   private final Function<NodeAddress, Channel> getChannel;
+  private final Supplier<List<NodeAddress>> listNodes;
   private final KeyRanges ranges;
   private final List<NodeAddress> workers;
   private final long maxChunkBytes;
@@ -78,16 +80,17 @@ final class StandbyWorkers implements TailScanner, AutoCloseable {
   private final List<SegmentDecisions> unsentDecisions = new ArrayList<>();
   private volatile boolean hasOverflowed;
 
-  /** Opens a session on a random subset of {@code nodes}, and omits those that fail. */
+  /** Opens a session on a random subset of the live nodes, and omits those that fail. */
   StandbyWorkers(
-      List<NodeAddress> nodes,
+      Supplier<List<NodeAddress>> listNodes,
       Function<NodeAddress, Channel> getChannel,
       StandbySpec spec,
       IncarnationId incarnation,
       SortResources resources) {
     this.getChannel = getChannel;
+    this.listNodes = listNodes;
     ranges = spec.ranges();
-    List<NodeAddress> candidates = new ArrayList<>(nodes);
+    List<NodeAddress> candidates = new ArrayList<>(listNodes.get());
     Collections.shuffle(candidates);
     workers =
         openSessions(
@@ -122,6 +125,12 @@ final class StandbyWorkers implements TailScanner, AutoCloseable {
     failures.forEach(failure -> logger.warn("The standby omits {}", failure.getMessage()));
     logger.info("The standby's workers are {}", opened.stream().map(NodeAddress::getName).toList());
     return List.copyOf(opened);
+  }
+
+  /** Returns whether more than twice as many nodes could work, as after a cluster's restart. */
+  boolean isUndersized() {
+    int doubledCount = 2 * workers.size();
+    return doubledCount < MAX_WORKER_COUNT && doubledCount < listNodes.get().size();
   }
 
   /** It ignores {@code partition}, because a source can have fewer uploaders than these workers. */

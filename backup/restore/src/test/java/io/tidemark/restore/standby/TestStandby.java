@@ -103,7 +103,11 @@ public final class TestStandby implements AutoCloseable {
             backup::openBackup,
             () ->
                 new StandbyWorkers(
-                    nodes, channels::getSessionChannel, spec, layout.incarnation(), resources),
+                    () -> nodes,
+                    channels::getSessionChannel,
+                    spec,
+                    layout.incarnation(),
+                    resources),
             ranges,
             seedTs);
   }
@@ -174,6 +178,10 @@ public final class TestStandby implements AutoCloseable {
 
   public void stopWorker(int index) {
     servers.get(index).close();
+  }
+
+  public boolean hasTooFewWorkers() {
+    return reader.hasTooFewWorkers();
   }
 
   public void restartReader() {
