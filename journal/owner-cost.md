@@ -79,7 +79,7 @@ One check also woke about ten threads: two virtual threads, the SDK's timer, the
 | **Repeat the SDK's last request for another key, with the SDK's signer and HTTP client** | Chosen. Only status 206 counts, and the SDK repeats every other request, so it still decides what "missing" means. A template lasts 10 s. |
 | Send reports through the uploader, 19 messages a round instead of 300 | Not built: a protocol change. It is the largest part that remains, and would save the nodes a message too. |
 
-The checks also moved to platform threads. Feedback went from one burst of calls to every node, under the state machine's lock, to batches of 30 at half the rate.
+The checks also moved to platform threads, at most 32 for each task. Feedback went from one burst of calls to every node, under the state machine's lock, to batches of 30 at half the rate.
 These three were measured only together. A check now takes about 0.5 ms, of which a quarter is the signer.
 
 `bench advancer --seed 7` on an otherwise idle machine with 32 cores, alternating, with both sizes running at once on separate cores. Every checkpoint was exact.
@@ -90,7 +90,9 @@ One run of 605af26a timed out while the host withheld its processors, and is omi
 | 605af26a | 0.53, 0.60 | 3.08, 3.66 | 3.3, 4.2 | 548, 539 |
 | ea0dcba1 | 0.46, 0.45, 0.46 | 2.29, 2.31, 2.84 | 5.5, 3.8, 3.7 | 506, 535, 519 |
 
-So the rebuild of 17 s had been the overloaded machine's.
+So the rebuild of 17 s had been the overloaded machine's. A second comparison at 300 nodes had all the changes below, on a busier host: 0.66, 0.64 and 0.67 cores for 605af26a, and 0.54, 0.51 and 0.46 for c079a3e5.
+The time from the last report to the publish did not change measurably, and neither did the gain: those changes include a pause of 1 ms that lets an upload group's reports share one merge.
+Its runs at 1,000 nodes hit a timeout that was set too short, for both commits. One run on four shared cores, before the rebuild's second thread, took 0.81 cores, 195 MiB and a rebuild of 2.7 s.
 
 **The floor** at 300 nodes, from 33 µs for a wake-up and 25 µs for a message: 1,875 reports at 40 µs, 110 checks at 0.15 ms, 13 PUTs at 0.5 ms and 150 feedback calls at 0.1 ms are 0.11 cores.
 The profile that remains has no dominant part:

@@ -54,5 +54,5 @@ Two smaller changes: a record that exists is written with one transaction instea
 ## Not tested
 
 - The burst of 1,000 timestamp requests at each tick, and a client with 1,000 connections.
-- A new placement server refuses listings until it has indexed all regions, which took 34 s here. Until then, the lookup of a key searches every unindexed group.
+- A new placement server refuses listings until it has indexed all regions, which took 34 s here, before its pauses were halved. Until then, the lookup of a key searches every unindexed group.
 - Real Raft groups, real uploads and a base snapshot of that many nodes.
