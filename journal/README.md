@@ -147,7 +147,8 @@ The other entries follow by topic.
 - [Keys, feeds, manifests and responses that were taken on trust](untrusted-inputs.md)
 - [SST files outside the Raft log](files-outside-the-log.md)
 - [A lost node costs a restore only its own share](lost-restore-worker.md)
-- [Ingestible images of a snapshot: measured, not built](restore-images.md)
+- [Ingestible images of a snapshot](restore-images.md)
+- [The floor of a restore, and what did not lower its cost](restore-transfer.md)
 - [Keeping a read of the latest time quick](recent-logs.md)
 - [Export, changes and copy without redundant work](bulk-reads.md)
 - [Steps that grew faster than the backup](large-manifests.md)
