@@ -275,11 +275,11 @@ final class BackupVerifyCommand extends BaseCommand {
   private static String describeProgress(VerificationProgress progress) {
     VerificationPosition position = progress.position();
     long verifiedTs = Math.clamp(position.verifiedTs(), progress.fromTs(), progress.toTs());
-    return "Verified up to %s: %,d objects, %,d MB of records%s"
+    return "Verified %,d objects, %,d MB of records; reading the period from %s%s"
         .formatted(
-            Timestamps.toInstant(verifiedTs),
             progress.totals().objectCount(),
             progress.totals().logicalBytes() / 1_000_000,
+            Timestamps.toInstant(verifiedTs),
             position.currentStep().isEmpty()
                 ? ""
                 : "; at file %,d of the %s"
