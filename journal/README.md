@@ -110,6 +110,7 @@ The other entries follow by topic.
 - [Moving leaderships off a slow node](slow-nodes.md)
 - [Partial failures: relays, and one rule for all leaders](partial-failures.md)
 - [The lag on cloud storage, and the wait for an upload group](cloud-lag.md)
+- [Azure, Google and key services](other-clouds.md)
 - [Storing locks from 10 ms](lock-age.md)
 - [Taking the groups from a node that lacks CPU time](starved-nodes.md)
 - [What a flush costs a node](flush-cost.md)

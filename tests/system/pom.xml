@@ -94,6 +94,7 @@
           </systemPropertyVariables>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            <NO_GCE_CHECK>true</NO_GCE_CHECK>
             <LC_ALL>C.UTF-8</LC_ALL>
           </environmentVariables>
         </configuration>

@@ -26,10 +26,13 @@ record GcsService(String endpoint, UnaryOperator<RestRequest> signer) {
     GoogleCredentials loadCredentials() throws IOException;
   }
 
-  /** An emulator gets no credential, as with Google's own clients. */
+  /**
+   * An emulator gets no credential, as with Google's own clients. An empty variable is refused,
+   * because a script that failed to set it must not reach the real service.
+   */
   static GcsService readEnvironment(Map<String, String> environment) {
-    String host = environment.getOrDefault(EMULATOR_VARIABLE, "");
-    if (host.isEmpty()) {
+    String host = environment.get(EMULATOR_VARIABLE);
+    if (host == null) {
       return new GcsService("https://storage.googleapis.com", DEFAULT_SIGNER);
     }
     if (!host.matches("(https?://)?[A-Za-z0-9.-]+(:\\d{1,5})?/?")) {

@@ -19,6 +19,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -85,6 +86,13 @@ class GcsBehaviorTest {
 
     release.release();
     assertThat(((WriteResult.Unknown) result).cause()).hasMessageContaining("no progress");
+  }
+
+  @Test
+  void emptyEmulatorVariableDoesNotSelectTheRealService() {
+    assertThatThrownBy(() -> GcsService.readEnvironment(Map.of("STORAGE_EMULATOR_HOST", "")))
+        .isInstanceOf(StorageAccessException.class)
+        .hasMessageContaining("STORAGE_EMULATOR_HOST");
   }
 
   @Test

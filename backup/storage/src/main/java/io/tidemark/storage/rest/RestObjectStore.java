@@ -48,6 +48,7 @@ public final class RestObjectStore implements ObjectStore {
   /** An upload seems idle while socket buffers drain, so its timeout grows at this rate. */
   private static final int BYTES_PER_MILLISECOND = 500;
 
+  private static final int ATTEMPTS_PER_WRITE_INTERVAL = 12;
   private static final int MAX_CONCURRENT_DELETIONS = 32;
   private static final int MAX_PENDING_DELETIONS = 1000;
   private static final int MAX_ERROR_LENGTH = 500;
@@ -78,8 +79,8 @@ public final class RestObjectStore implements ObjectStore {
     this.location = location;
     Duration interval = api.getMinWriteInterval();
     replacementRetries =
-        RetryPolicy.ofFixedDelay(interval.dividedBy(12))
-            .withTimeout(interval.multipliedBy(2))
+        RetryPolicy.ofFixedDelay(interval.dividedBy(ATTEMPTS_PER_WRITE_INTERVAL))
+            .withMaxAttempts(2L * ATTEMPTS_PER_WRITE_INTERVAL)
             .withCondition(
                 (failure, _) ->
                     interval.isPositive()
