@@ -81,6 +81,15 @@ Release 0.6.0 and commit e5d15c89 alternated on an idle machine, with the same i
 | `backup verify` of the snapshot | 17, 18, 18 | 16, 18, 17 | 3.4, 3.8, 3.7 | 3.3, 3.8, 3.4 |
 | `export` of a prefix | 2.9, 3.2, 4.2 | 2.9, 3.6, 3.5 | 1.2, 1.3, 1.8 | 1.2, 1.4, 1.5 |
 
+The export of the snapshot still kept under two cores busy, and I suspected the hand-offs between its threads. Commit 90920666 hands over eight pages at once, which gained 13% in time. But the limit was the benchmark's pipe:
+`dd` needs 6.5 s for as many bytes through it. These are seconds on the idle machine, alternately:
+
+| Output | e5d15c89 | 90920666 |
+|---|---|---|
+| A pipe | 9.2, 9.1, 9.9 | 10.0, 8.8, 10.3 |
+| A file on tmpfs | 6.0, 6.2, 6.5 | 5.5, 5.3, 5.2 |
+| `/dev/null` | 6.3, 5.5, 5.7 | 4.8, 4.8, 4.5 |
+
 ### The compiler is the largest item
 
 With 1.5 GB, the JIT compiler is 27 to 37% of each profile: 3 CPU-seconds of an export and 9 of `backup changes`. It does not grow with the input. I tried JVM options on `backup verify` of that log, twice each, on a shared machine.
@@ -102,6 +111,8 @@ With 1.5 GB, the JIT compiler is 27 to 37% of each profile: 3 CPU-seconds of an 
 | Compaction | 14–18 in a warm process | Two passes of zstd are a third, and no other item exceeds 8% |
 
 These ran with 1.67 GB on three nodes and four shared cores.
+
+At 1 TB on 156 machines, one slow machine scanned its group alone for the last 220 of 480 s. A snapshot page is right on any replica whose watermark has passed, so the followers could share that scan. That is not built.
 
 ## Dividing the work among machines
 
