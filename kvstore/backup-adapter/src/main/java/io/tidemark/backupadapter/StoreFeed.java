@@ -2,6 +2,7 @@ package io.tidemark.backupadapter;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.base.Ticker;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
@@ -31,6 +32,13 @@ import java.util.function.Supplier;
 
 /** Exposes the changelogs and the data of a node's groups to its backup agent. */
 public final class StoreFeed implements ChangeFeed, SnapshotSource {
+  /** The destinations of a task flush at the same ticks, and so begin within about this time. */
+  private static final Duration MAX_SHARED_CLOSE_AGE = Duration.ofMillis(10);
+
+  private record CloseKey(HostedGroup replica, KeyRanges taskRanges) {}
+
+  private final SharedCalls<CloseKey, WatermarkWithLocks> sharedCloses =
+      new SharedCalls<>(MAX_SHARED_CLOSE_AGE, Ticker.systemTicker());
   private final HostedGroups groups;
   private final TimestampCloser closer;
   private final Duration historyWindow;
@@ -95,7 +103,9 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
   public WatermarkWithLocks closeTimestampPastLocks(
       GroupId group, long baselineTs, KeyRanges taskRanges) {
     HostedGroup replica = groups.getLedGroup(group);
-    WatermarkWithLocks closed = closeAfterRejoin(replica, taskRanges);
+    WatermarkWithLocks closed =
+        sharedCloses.runOrJoin(
+            new CloseKey(replica, taskRanges), () -> closeAfterRejoin(replica, taskRanges));
     Watermark watermark = closed.watermark();
     long retentionTs = Math.min(baselineTs, Timestamps.minus(watermark.closedTs(), historyWindow));
     return new WatermarkWithLocks(
