@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
@@ -65,9 +66,16 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
           TaskRecord task =
               findWaitingTask(registry, request)
                   .orElseGet(() -> TaskLookup.resolveRequest(registry, request));
-          return request.hasIncarnation()
-              ? TaskLookup.createReference(task).toBuilder().setIsSelected(true).build()
-              : TaskLookup.createTaskReference(registry, task);
+          if (request.hasIncarnation()) {
+            return TaskLookup.createReference(task).toBuilder().setIsSelected(true).build();
+          }
+          TaskReference reference = TaskLookup.createTaskReference(registry, task);
+          if (reference.getOtherDestinationsCount() > 0 && !request.getSupportsDestinations()) {
+            throw new InvalidInputException(
+                "task '%s' has several destinations, and this program would wait for only one; use release 0.7.0 or later"
+                    .formatted(task.getName()));
+          }
+          return reference;
         });
   }
 

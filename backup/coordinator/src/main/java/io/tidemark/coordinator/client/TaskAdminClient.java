@@ -526,6 +526,6 @@ public final class TaskAdminClient implements AutoCloseable {
   }
 
   private static TaskNameRequest createNameRequest(TaskName name) {
-    return TaskNameRequest.newBuilder().setName(name.value()).build();
+    return TaskNameRequest.newBuilder().setName(name.value()).setSupportsDestinations(true).build();
   }
 }
