@@ -71,13 +71,16 @@ class StepRunnerTest {
     assertThatThrownBy(() -> runner.runStep(hung, () -> "started"))
         .hasMessageContaining("has not answered since");
 
-    try (var _ = FileChannel.open(fifo, READ, WRITE)) {
-      Files.delete(fifo);
-    }
+    // The background read may open the FIFO at any time, so each attempt releases it again.
+    Path movedFifo = Files.move(fifo, directory.resolve("fifo"));
     await()
         .atMost(Duration.ofMinutes(1))
         .ignoreException(UnavailableException.class)
-        .until(() -> runner.runStep(hung, () -> true));
+        .until(
+            () -> {
+              FileChannel.open(movedFifo, READ, WRITE).close();
+              return runner.runStep(hung, () -> true);
+            });
   }
 
   @Test

@@ -333,14 +333,15 @@ class TransactionTest {
     cluster.scriptResults(KvOperation::hasResolveLocks, UNAVAILABLE);
     try (var client = cluster.connectClient(NO_RESENDS)) {
       var _ = client.runTransaction(TransactionTest::writeKeys);
-      await().until(() -> cluster.listOperations(KvOperation::hasForgetTransaction).size() == 1);
+      waitForForgetCount(1);
 
       cluster.scriptResults(KvOperation::hasForgetTransaction, UNAVAILABLE);
       var _ = client.runTransaction(TransactionTest::writeKeys);
-      await().until(() -> cluster.listOperations(KvOperation::hasForgetTransaction).size() == 3);
+      waitForForgetCount(3);
     }
 
     assertThat(cluster.listOperations(KvOperation::hasResolveLocks)).hasSize(3);
+    assertThat(cluster.listOperations(KvOperation::hasForgetTransaction)).hasSize(3);
   }
 
   @Test
@@ -354,8 +355,14 @@ class TransactionTest {
     try (var client = cluster.connectClient(Map.of("client.attempt_timeout", "200ms"))) {
       var _ = client.runTransaction(TransactionTest::writeKeys);
 
-      await().until(() -> !cluster.listOperations(KvOperation::hasForgetTransaction).isEmpty());
+      waitForForgetCount(1);
     }
+  }
+
+  private void waitForForgetCount(int minCount) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cluster.listOperations(KvOperation::hasForgetTransaction).size() >= minCount);
   }
 
   @Test
