@@ -79,6 +79,7 @@ The other entries follow by topic.
 
 - [Testing release 0.5.0 and the fixes of 0.6.0](audit-0.6.0.md)
 - [Fault injection and the history checker](fault-runs.md)
+- [The `wrong-location` fault left the fault model](wrong-location-fault.md)
 - [Checking a backup against what clients saw](ledger-history.md)
 - [Safety audit](audit.md)
 - [Safety audit of 0.3.0](audit-0.3.0.md)

@@ -398,23 +398,24 @@ public final class ChaosRun {
   private void injectFaults(
       FaultCluster faultCluster, List<Fault> faults, List<RecoveryMonitor> monitors)
       throws InterruptedException, ExecutionException {
-    List<Future<?>> injections = new ArrayList<>();
+    List<Future<Runnable>> injections = new ArrayList<>();
     for (Fault fault : faults) {
       injections.add(
           executor.submit(
               () -> {
                 Optional<RecoveryMonitor> faulty = findFaultyDestination(fault, monitors);
-                new FaultInjector(
+                return new FaultInjector(
                         faultCluster,
                         fault,
                         request ->
                             faulty.map(monitor -> monitor.isOwnRequest(request)).orElse(true))
-                    .injectFault();
-                return null;
+                    .injectConcurrentFault();
               }));
     }
-    for (Future<?> injection : injections) {
-      injection.get();
+    List<Runnable> removalSteps = new ArrayList<>();
+    for (Future<Runnable> injection : injections) {
+      removalSteps.add(injection.get());
     }
+    removalSteps.forEach(Runnable::run);
   }
 }

@@ -35,6 +35,14 @@ public record FaultInjector(
 
   /** Injects the fault, waits for its duration and removes it. */
   public void injectFault() throws IOException, InterruptedException {
+    injectConcurrentFault().run();
+  }
+
+  /**
+   * Injects the fault and waits for its duration. Returns the step that completes its removal,
+   * which may restart the target, and so must follow the end of all concurrent faults.
+   */
+  public Runnable injectConcurrentFault() throws IOException, InterruptedException {
     var processFaults = new ProcessFaults(faultCluster.cluster(), fault.duration());
     var identityFaults = new IdentityFaults(faultCluster, fault.duration());
     var metadataFaults = new MetadataFaults(faultCluster.cluster(), fault.duration());
@@ -147,13 +155,35 @@ public record FaultInjector(
       case STORAGE_SHORT_PAGES ->
           failRequests(
               StorageRequest::isList, _ -> new StorageFault.ShortPage(random.nextInt(1, 4)));
-      case WRONG_LOCATION ->
-          failRequests(
-              request -> request.source().equals(target), _ -> new StorageFault.WrongLocation());
+      case WRONG_LOCATION -> {
+        return redirectRequests(target);
+      }
       case NODE_UPLOADS_BLOCKED ->
           failRequests(
               request -> request.source().equals(target), _ -> StorageFault.Reject.SLOW_DOWN);
     }
+    return () -> {};
+  }
+
+  /**
+   * A writer of checkpoints or windows needs a restart to leave the wrong location. Otherwise one
+   * storage handle would write to the right location what it has read from the wrong one, which is
+   * outside the fault model (journal/wrong-location-fault.md).
+   */
+  private Runnable redirectRequests(String target) throws InterruptedException {
+    Predicate<StorageRequest> filter = request -> request.source().equals(target);
+    if (hasRole(target, ProcessRole.NODE)) {
+      failRequests(filter, _ -> new StorageFault.WrongLocation());
+      return () -> {};
+    }
+    StorageRule rule = StorageRule.of(storageScope.and(filter), new StorageFault.WrongLocation());
+    faultCluster.storage().addRule(rule);
+    Thread.sleep(fault.duration());
+    return () -> {
+      faultCluster.cluster().killProcess(target);
+      faultCluster.storage().removeRule(rule);
+      faultCluster.cluster().startProcess(target);
+    };
   }
 
   private boolean hasRole(String name, ProcessRole role) {
