@@ -76,6 +76,11 @@ final class StripedObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean containsObject(String name) {
+    return selectStore(name).containsObject(name);
+  }
+
+  @Override
   public boolean mayReplaceMissingObjects() {
     return getStore(0).mayReplaceMissingObjects();
   }
