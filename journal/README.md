@@ -107,6 +107,8 @@ The other entries follow by topic.
 - [One terabyte on separate machines](terabyte-run.md)
 - [Toward a lag of one second at full size](one-second-lag.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Full size with a standby](full-size-with-a-standby.md)
+- [The whole sequence at one terabyte](terabyte-sequence.md)
 - [Measurements up to release 0.4.0](performance-0.4.0.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
 - [Partial failures: relays, and one rule for all leaders](partial-failures.md)

@@ -80,4 +80,4 @@ Commit 355b4597, with the [separate memory budgets](node-memory.md), ran it once
 
 ## What remains
 
-No terabyte backup has been completed or verified. A repeat needs a store with parity, and about twice the throughput.
+This run completed no terabyte backup. A [later one](terabyte-sequence.md) did, on independent servers.
