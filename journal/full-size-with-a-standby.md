@@ -60,10 +60,13 @@ The build had no trace of single flushes, so these are each node's means from it
 - **Slow nodes were relieved.** The eight VMs with over 40% steal led one group each on average, and those with under 10% led six. The close was as fast as in the last table, with two and a half times the steal.
 - **One client VM with 70% steal** committed a tenth of its payments, which is most of the missing load.
 - **The standby, the compactor and the export waited.** Their machines were three quarters idle, and the standby applied only about 0.45 s of log a second once the source was gone.
+- **The tunnel lost packets.** MinIO's VM counted 84,000 TCP timeouts, and retransmitted 1.2% of its segments. Afterward it served 700 MB/s locally, and 345 MB/s to ten machines with eight requests each.
+  To one machine, `curl` got 76, 154 and 59 MB/s with 16, 64 and 192 requests in flight, and the export got 45. The export had to download nearly all 19 GB of the log, and a second one had not ended after 400 s.
 
 ## Wrong guesses
 
 - I took the standby's CPU time for a record as its limit, and sized its machines by that. The CPU time was as predicted, and did not matter.
+- I took the idle machines for a sign of too few requests in flight. The export had 192, and was twice as fast with a count of one processor, which allows 24.
 - I ran the export against the same MinIO during the measured period, and put the standby and the compactor on it too. A repeat needs the log on several servers, and should replace the VMs with much steal before the load starts.
 
 The run took 145 core-hours, of which 62 went to starting the machines and the clusters.
