@@ -141,7 +141,8 @@ class MongoSecurityIT {
           "admin",
           """
           {createRole: "tidemarkRestore", roles: ["restore", "readAnyDatabase", "clusterManager"],
-           privileges: [{resource: {db: "admin", collection: "tidemark_restore"}, actions: ["update", "remove"]}]}""");
+           privileges: [{resource: {db: "admin", collection: "tidemark_restore"}, actions: ["update", "remove"]},
+                        {resource: {db: "", collection: ""}, actions: ["dropIndex"]}]}""");
       runJson(
           router,
           "$external",
