@@ -9,13 +9,13 @@ import io.tidemark.api.Route;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.catalog.BackupLocation;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.restore.sort.KeyDistribution;
+import io.tidemark.restore.worker.LiveNodes;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -36,18 +35,7 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
   private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(30);
 
   WorkerPool openWorkers(BackupLocation location) {
-    Set<String> liveNames = metadata.getMembership().readLiveNames();
-    List<NodeAddress> nodes =
-        metadata.getMembership().readMembers(MemberRole.NODE).stream()
-            .filter(member -> liveNames.contains(member.name()))
-            .map(
-                member ->
-                    NodeAddress.newBuilder()
-                        .setName(member.name())
-                        .setAddress(member.address())
-                        .build())
-            .toList();
-    return WorkerPool.open(nodes, channels, location);
+    return WorkerPool.open(LiveNodes.listAddresses(metadata), channels, location);
   }
 
   /** Refuses a new restore early. The fence repeats the emptiness check atomically. */

@@ -1,6 +1,5 @@
 package io.tidemark.restore.standby;
 
-import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.restore.StandbyStore;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
@@ -11,12 +10,11 @@ import io.tidemark.registry.standby.StandbyRecord;
 import io.tidemark.registry.standby.StandbyRegistry;
 import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.worker.LiveNodes;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.Role;
 import java.time.Duration;
-import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,24 +83,11 @@ public final class StandbyService implements AutoCloseable {
 
   private StandbyWorkers openWorkers(StandbyRecord record) {
     return new StandbyWorkers(
-        this::listLiveNodes,
+        () -> LiveNodes.listAddresses(metadata),
         context.getChannelPool()::getChannel,
         record.spec(),
         record.incarnation(),
         resources);
-  }
-
-  private List<NodeAddress> listLiveNodes() {
-    Set<String> liveNames = metadata.getMembership().readLiveNames();
-    return metadata.getMembership().readMembers(MemberRole.NODE).stream()
-        .filter(member -> liveNames.contains(member.name()))
-        .map(
-            member ->
-                NodeAddress.newBuilder()
-                    .setName(member.name())
-                    .setAddress(member.address())
-                    .build())
-        .toList();
   }
 
   private void leaveElection() {
