@@ -75,6 +75,43 @@ The undo names its keys in the Raft entry. Paging inside the state machine would
   command now checks, and the loss of the source replaces the time.
 - Reopening the reader counted as progress, so a node with a bad link never resigned, and the blocker flickered.
 
+## Why it fell behind at the full write rate
+
+On commit 1e53a59d, 36 nodes on 12 VMs followed about 350,000 writes and 130 objects a second, once. The lag grew without limit while the VMs were 80% idle. **This is not fixed.**
+
+The reader's steps are serial: it reads the checkpoint, lists the log, has the workers download one chunk, and seals the period. No download starts until the slowest one of the previous chunk
+has ended. Memory bounds the chunk, so the rate is at most one chunk for each slowest request, whatever the bandwidth and the number of workers.
+
+| 270 s under load, 50 periods | Mean for a period |
+|---|---|
+| Log that it covered | 2.3 s |
+| Stage `read` | 4.9 s |
+| Stage `apply`, which overlaps the next `read` | 2.5 s |
+
+Six thread dumps were taken after the source had stopped. In four the reader waited for the chunk, in one for the listing, and in one for the checkpoint.
+The slowest request was unusually slow there: the network between the VMs dropped packets, and the object store's VM counted 84,000 TCP timeouts. The barrier exists on any network.
+
+Four workers in one process (`TestStandby`) reproduced it on 1,500 objects with a 16 KiB value each, from a store that sleeps before each read. Each case ran once on a shared machine, and wrote the exact history.
+
+| Latency of a read | Sort memory, which sets the chunk | Listings, one for each chunk | Time | Mean reads in flight |
+|---|---|---|---|---|
+| 35 ms | 32 MiB | 7 | 0.8 s | 63 |
+| 35 ms, and 2 s more for 1% | 16 MiB | 13 | 20.9 s | 4 |
+| The same | 32 MiB | 7 | 10.7 s | 8 |
+| The same | 64 MiB | 4 | 8.6 s | 10 |
+
+| Option | Why not, or why |
+|---|---|
+| More requests in flight | A chunk's requests already start together, and the slowest one sets the time |
+| A larger part of the memory for a chunk | The chunk counts compressed bytes, and the buffer holds decoded ones. A compressible log would overflow sooner, and one worker then reads the whole period. A larger heap lengthens the chunk without that risk, up to 512 objects. |
+| Seal a period while later scans are in flight | Unsafe. A scan adds its records to the worker's buffer before the proof sees its footer, so a period could take the records of a fork that the proof has not yet detected. |
+| Workers download the bytes of the next chunks, and decode them only when the reader asks | The next step, not built. It leaves the proof as it is, but needs a fixed worker for each object, and a memory budget for the downloads. |
+
+Downloading ahead would not have sufficed in this run: `apply` alone allowed about 0.9 times the write rate. It is a second barrier, on the slowest group, and the dumps show workers that wait for one to nine groups.
+Three VMs had up to 45% CPU steal, but the evidence does not show that they held those groups. Removing that barrier needs several periods in flight, in order for each group.
+
+One period also failed with `Channel shutdownNow invoked`, 0.1 s after the reader had replaced its connection to a worker. Opening new workers took 3 s, and they read the unapplied objects again.
+
 ## Not built
 
 A group cannot undo a period. If the bucket is lost and the reader or a worker dies in the middle of the same period, the standby serves its applied time but cannot be promoted.
