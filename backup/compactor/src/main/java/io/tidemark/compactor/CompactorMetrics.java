@@ -39,8 +39,9 @@ final class CompactorMetrics {
     recordLogLength(UNCOMPACTED_SECONDS, backup, backup.getCompactedTs());
     recordLogLength(
         SNAPSHOT_AGE_SECONDS, backup, WindowTransitions.getNewestSnapshotTs(backup.window()));
-    SnapshotPolicy.findNewestLogRatio(backup.window())
-        .ifPresent(ratio -> SNAPSHOT_LOG_RATIO.put(backup.layout(), ratio));
+    // The size of a snapshot is unknown until the snapshot step after the first compacted log.
+    SNAPSHOT_LOG_RATIO.put(
+        backup.layout(), SnapshotPolicy.findNewestLogRatio(backup.window()).orElse(0));
   }
 
   static void removeTasks(Predicate<IncarnationId> isRemoved) {
