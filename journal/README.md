@@ -108,6 +108,7 @@ The other entries follow by topic.
 - [Toward a lag of one second at full size](one-second-lag.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Full size with a standby](full-size-with-a-standby.md)
+- [Slow storage makes the nodes send more PUTs](slow-storage-feedback.md)
 - [The whole sequence at one terabyte](terabyte-sequence.md)
 - [Measurements up to release 0.4.0](performance-0.4.0.md)
 - [Moving leaderships off a slow node](slow-nodes.md)

@@ -56,7 +56,7 @@ The build had no trace of single flushes, so these are each node's means from it
 
 ## Why the last ones were last
 
-- **Storage.** Each of the three stalls fell into a period in which MinIO's VM had under 15% idle time. The nodes then logged over a thousand times that they avoided a slow uploader.
+- **Storage.** Each of the three stalls fell into a period in which MinIO's VM had under 15% idle time. The nodes then logged 700 to 1,000 times that they avoided a slow or overloaded uploader, and [sent more PUTs](slow-storage-feedback.md).
 - **Slow nodes were relieved.** The eight VMs with over 40% steal led one group each on average, and those with under 10% led six. The close was as fast as in the last table, with two and a half times the steal.
 - **One client VM with 70% steal** committed a tenth of its payments, which is most of the missing load.
 - **The standby, the compactor and the export waited.** Their machines were three quarters idle, and the standby applied only about 0.45 s of log a second once the source was gone.
