@@ -81,3 +81,51 @@ These ran on a shared machine, with threads for six cores, on a generated log of
 
 So compaction in two tiers costs about 22 CPU-s for each GB, against a goal of 16. Most of what remains of the export is the start of the JVM and the proof of 600,000 regions.
 The earlier cost grows with the uncompacted time, up to ten minutes, and the new one does not. Neither was measured over a network.
+
+## At full size on VMs, the target was missed
+
+Commit 1e53a59d [ran](full-size-with-a-standby.md) with 300 nodes and about 350,000 writes a second, which were 130 objects and 60 MB a second in one MinIO. The one compactor used 1.1 of its 8 cores and fell behind.
+A narrow export, started 140 s into the load, had not ended after 100 s, because it had to read the segments. A second one, after the load, had not ended after 400 s.
+
+Our first guess was too few requests in flight. It was wrong: two thread dumps of the export show all 192 in flight, 110 and 137 of them in the middle of a body of about 0.4 MB. At least 40 requests
+were in all three dumps, which span 4.5 s, while MinIO was 74% idle. **The VMs' tunnel drops packets under many parallel bodies.** MinIO's VM counted 520,000 retransmitted segments and 84,000 TCP timeouts,
+and the round trip rose from 3 ms to 50–100 ms. A scan consumes its results in order, so it then waits for its slowest connection; the third dump has 130 idle threads. During the load, MinIO's VM also lost up to 47% of its CPU time to its host.
+There is no dump of the compactor at work, but it runs the same scan, and its traffic has the same pauses.
+
+| One receiver on the idle VMs, one run each | Requests in flight | MB/s |
+|---|---|---|
+| `curl` | 16; 64; 192 | 76; 154; 59 |
+| `export` | 24; 48; 192 | 86; 60; 45 |
+
+So that network gave one machine about the rate of the log, and no reader could have kept up with a margin. The run neither confirms nor refutes the target on a real network.
+
+Packet loss alone did not reproduce the stalls. I exported a generated log of 0.65 GB through a router in a network namespace, at 1 Gbit/s with an MTU of 60,000, once each on four shared cores:
+
+| Router's queue | Requests in flight | TCP timeouts | Sent, GB | Seconds |
+|---|---|---|---|---|
+| 200 MB | 192 | 0 | 0.67 | 13.9 |
+| 1 MB | 192 | 500 | 1.10 | 14.7 |
+| 1 MB | 24, with threads for one core | 260 | 1.02 | 17.1 |
+
+The concurrency and the timeouts are therefore unchanged. Fewer requests would [slow cloud storage](uncompacted-reads.md), and a shorter idle timeout would discard the progress of reads on a slow link.
+
+### A defect that a real network has too
+
+In those two dumps, 45 and 28 of the threads were fetching a segment's lock frame or decision frame. A read of any range needs both, but the prefetch policy counted only blocks. A narrow read thus skipped the body of a combined object,
+and then made two or more serial requests for each of its segments. The policy now counts those requests.
+
+This is a scan of 2,600 objects, or 20 s of the full-size log, with 192 threads on four shared cores. Each object has nine segments of 40 KB with both frames, and no block in the range. The store was a local file
+with a delay for each request and no limit on bandwidth; the times are of three runs.
+
+| | Requests | MB | Seconds at 3 ms | Seconds at 20 ms |
+|---|---|---|---|---|
+| Before | 49,400 | 44 | 1.2–1.4 | 5.4 |
+| After | 2,600 | 940 | 0.5–0.6 | 0.4–0.5 |
+
+The price is the bytes: by arithmetic, this case is slower than before on a link below 1.4 Gbit/s. So the change would not have helped on those VMs, and it does not affect the blocks that a compactor needs anyway.
+
+### What remains
+
+- Neither the compactor nor the narrow read has run at full size on a network that carries several times the log's rate.
+- A stalled download holds up a scan for up to the idle timeout of 30 s. Bulk reads are not hedged.
+- A combined object could store the frames of all its segments together, next to the footers. That would save both the requests and the bytes, but is a new format.

@@ -2,6 +2,7 @@ package io.tidemark.restore.scan;
 
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.proto.BlockSummary;
+import io.tidemark.archive.proto.SegmentFooter;
 import java.util.List;
 
 /**
@@ -38,8 +39,18 @@ final class PrefetchPolicy {
         }
         isPreviousNeeded = isNeeded;
       }
+      // In a direct upload, these frames precede the footer, whose request usually includes them.
+      if (files.size() > 1) {
+        lossBytes -= REQUEST_COST_BYTES * countTransactionFrames(file.getFooter().getSegment());
+      }
     }
     addLoss(lossBytes);
+  }
+
+  /** A scan of any range reads a segment's lock frame and decision frame, with one request each. */
+  private static int countTransactionFrames(SegmentFooter segment) {
+    return (segment.getLocks().getStoredBytes() > 0 ? 1 : 0)
+        + (segment.getDecisions().getStoredBytes() > 0 ? 1 : 0);
   }
 
   private synchronized void addLoss(long lossBytes) {
