@@ -69,6 +69,7 @@ The undo names its keys in the Raft entry. Paging inside the state machine would
   it runs, was never fenced. The successor is now named in the later incarnations too, and their writes are given up only with `--to`.
 - A promotion first made its pin permanent. A model that tested it lost the standby during a switchover, and the pin then named a child that never existed, which no command could remove.
   The pin now keeps its expiry and is renewed until the promotion ends. A promotion whose whole cluster is silent for the retention and a day can therefore lose its history, and is then refused.
+  At first only a new promotion was. Another model resumed one after the expiry: it ended the parent, waited forever, and refused `--detach`. A resumption now renews the pin before it changes anything, and `--detach` may replace a promotion whose standby needs a seed.
 - A delayed standby pinned only the incarnation that it read, so the successor's could be truncated, and the standby then called the backup damaged. It now pins the chain of successors. One that is down
   during the promotion still holds nothing there, and says `needs_seed`.
 - The check for a later incarnation ran only for a new promotion, so `--lost-cluster` after an abandoned switchover skipped it, and inherited that switchover's `--to`. Until the successor is named, every

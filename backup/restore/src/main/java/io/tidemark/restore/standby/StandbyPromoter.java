@@ -57,6 +57,9 @@ record StandbyPromoter(
       if (isDryRun) {
         return decision.apply(observed);
       }
+      if (options.mode() != Mode.DETACH) {
+        renewPin(observed, effects);
+      }
       StandbyRecord record = effects.updateRecord(decision);
       record = runSteps(requireNonNull(record.promotion()).id(), effects, options.timeout());
       if (record.phase() != Phase.PROMOTED) {
@@ -64,6 +67,18 @@ record StandbyPromoter(
             .commitOperation(new StandbyOperation(target, record));
       }
       return record;
+    }
+  }
+
+  /** The pin of an interrupted promotion can have expired since its step {@code PIN}. */
+  private static void renewPin(StandbyRecord record, PromotionEffects effects) {
+    Promotion pending = record.promotion();
+    if (pending != null
+        && pending.selectStep() != Promotion.Step.PIN
+        && pending.precedesChild()
+        && !effects.tryPinHistory(record)) {
+      throw new TidemarkException(
+          "the standby is not promoted: the backup no longer has the writes that the standby lacks; use --detach once 'tidemark standby status' shows needs_seed");
     }
   }
 
@@ -144,7 +159,8 @@ record StandbyPromoter(
   private boolean isBackupLost(
       StandbyRecord record, PromotionEffects effects, boolean isStorageLost) {
     if (record.blocker() != null
-        && record.blocker().reason() == StandbyRecord.Reason.BACKUP_DAMAGED) {
+        && (record.blocker().reason() == StandbyRecord.Reason.BACKUP_DAMAGED
+            || record.blocker().reason() == StandbyRecord.Reason.NEEDS_SEED)) {
       return true;
     }
     try {
